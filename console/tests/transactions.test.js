@@ -122,7 +122,7 @@ test("stepping through a split firm's history under load skips no change", async
   assert(unseen.size > 0);
 
   await visit(browser, `${cluster.url(1)}/#/actors/firm/hub/@${began}`, async (page) => {
-    const chosen = page.getByRole("option", { selected: true });
+    const chosen = panel(page, "History").getByRole("option", { selected: true });
     while (unseen.size > 0) {
       const id = await chosen.getAttribute("id");
       unseen.delete(id.replace("delivery-", ""));

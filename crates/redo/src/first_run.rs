@@ -4,8 +4,8 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use crank_kernel::{
-    Batch, BatchIndex, Command, Era, EventLog, Hash, Input, KernelId, LogEntries, Mark, Moment,
-    Notice, RecoveryInput, RequestId, RequestTag, SeenCall, Time, Version,
+    Batch, BatchIndex, Command, Era, EventLog, Hash, Input, Kernel, KernelId, LogEntries, Mark,
+    Moment, Notice, RecoveryInput, RequestId, RequestTag, SeenCall, Time, Version,
 };
 
 use crate::footprints::Observed;
@@ -32,6 +32,8 @@ pub struct FirstRun {
     /// The modules that it has then, and the numbers that it has given out.
     pub versions: Vec<Version>,
     pub last_numbers: [u64; 2],
+    /// The last packets that it had by its floor from beyond the others'.
+    pub heard_by_floor: Vec<Heard>,
     floor_moment: Moment,
     floor_cancels: Vec<RequestId>,
     batches: Vec<Ran>,
@@ -65,14 +67,31 @@ pub struct Ran {
 /// Where a packet came from.
 #[derive(Clone, Copy)]
 pub struct Heard {
+    /// Its sender.
     pub from: KernelId,
+    /// The batch that it has left from.
     pub batch: BatchIndex,
-    /// The start of that batch's hash.
-    pub hash: u64,
+    /// The start of that batch's hash, unless the batch is known to be the one that survives.
+    pub hash: Option<u64>,
+}
+
+impl Heard {
+    /// That of each packet in a batch.
+    pub fn all_in(batch: &Batch) -> impl Iterator<Item = Self> {
+        batch.inputs.iter().filter_map(|input| match input {
+            Input::Packet(it) => Some(Self { from: it.from, batch: it.batch, hash: Some(it.hash) }),
+            _ => None,
+        })
+    }
 }
 
 impl FirstRun {
-    pub fn of(survivors: &dyn Survivors, id: KernelId, progress: &Progress) -> Result<Self, Error> {
+    /// It also gives the kernel after the last of them.
+    pub fn of(
+        survivors: &dyn Survivors,
+        id: KernelId,
+        progress: &Progress,
+    ) -> Result<(Self, Kernel), Error> {
         let mut kernel = survivors.at_floor(id)?;
         let (start, mut batches) = (kernel.mark(), Vec::new());
         let (floor_moment, mut is_amid_recovery) = (kernel.moment(Time::default()), false);
@@ -98,10 +117,6 @@ impl FirstRun {
             if surviving.hash.is_some_and(|recorded| recorded != outputs.hash) {
                 return Err(Error::Diverged(id, index));
             }
-            let heard = batch.inputs.iter().filter_map(|input| match input {
-                Input::Packet(it) => Some(Heard { from: it.from, batch: it.batch, hash: it.hash }),
-                _ => None,
-            });
             let (time, moments) = (kernel.mark().time, (start, kernel.moment(batch.time)));
             let (mut log, mut observed) = (kernel.handler_log().take(), Observed::default());
             observed.take_from(&mut log);
@@ -111,7 +126,7 @@ impl FirstRun {
                 hash: outputs.hash,
                 is_committed: surviving.is_committed,
                 time,
-                heard: heard.collect(),
+                heard: Heard::all_in(&batch).collect(),
                 notices: outputs.notices,
                 events: outputs.emitted,
                 log,
@@ -135,7 +150,7 @@ impl FirstRun {
         let (is_whole, open) = (survivors.is_whole(id), kernel.open_requests());
         let Mark { time, hash, .. } = end;
         let (versions, last_numbers) = (kernel.versions(), kernel.last_numbers());
-        Ok(Self {
+        let run = Self {
             id,
             floor,
             era,
@@ -147,10 +162,25 @@ impl FirstRun {
             open,
             versions,
             last_numbers,
+            heard_by_floor: survivors.heard_by_floor(id).to_vec(),
             floor_moment,
             floor_cancels,
             batches,
-        })
+        };
+        Ok((run, kernel))
+    }
+
+    /// The kernel after a batch that is not before the floor.
+    pub fn kernel_at(&self, survivors: &dyn Survivors, batch: BatchIndex) -> Result<Kernel, Error> {
+        let mut kernel = survivors.at_floor(self.id)?;
+        // A part that has voted before the cut is committed after it, and must be logged as it was in the first run.
+        kernel.handler_log();
+        for ran in self.through(batch) {
+            let outputs = Batch::decode(&ran.bytes).and_then(|batch| kernel.run(&batch));
+            outputs.map_err(|fault| Error::Fault(self.id, ran.index, fault))?;
+            kernel.handler_log().take();
+        }
+        Ok(kernel)
     }
 
     /// Runs the batches again, as far as these requests have any part in them, and describes their calls.
@@ -189,7 +219,9 @@ impl FirstRun {
     /// Whether a packet of this kernel's has left from a batch that survives.
     pub fn has_sent(&self, packet: &Heard) -> bool {
         packet.batch <= self.floor
-            || self.get(packet.batch).is_some_and(|it| it.hash.short() == packet.hash)
+            || self
+                .get(packet.batch)
+                .is_some_and(|it| packet.hash.is_none_or(|hash| hash == it.hash.short()))
     }
 
     /// The time of a batch that is not before the floor.

@@ -138,6 +138,7 @@ async fn live(mut settings: Settings, runtimes: &Runtimes) -> Result<(), StartEr
         let number = membership.map.generation().number;
         settings.archiving.store = first_store.as_ref().map(|it| crate::store_of(it, number));
         if let Some(trust) = &trust {
+            succession::note_authority(&settings.data_dir, &trust.secret);
             trust.identify(membership.me, membership.map.charter().id, &settings.data_dir).await;
         }
         membership.take_place(&settings, port).await?;
@@ -289,6 +290,8 @@ fn start(
         surveyor: Arc::clone(&surveyor),
         metrics: Arc::clone(&metrics),
         proofs: Proofs::new(histories.clone()),
+        stand_ins: Arc::clone(&custody.stand_ins),
+        has_store: custody.has_shared_store(),
         routes: Arc::default(),
     };
     let node_routes = Arc::clone(&desk.routes);

@@ -1,13 +1,13 @@
 //! Looks for an earlier use of a call's key that its kernel would not notice.
 //!
 //! A kernel forgets a key after the window, and only a UUIDv7 shows that it is so old. The index keeps every key, so any
-//! other key is looked up there first. Where the index lacks batches for good, the kernel is asked what it has left
+//! other key is looked up there first. Where the index lacks batches, the kernel is asked what it has left
 //! of their keys. And a key that came in quotes may have been stored with them.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use crank_index::KeyState;
+use crank_index::{KeyState, Unanswered};
 use crank_kernel::{
     Answer, BatchIndex, Code, KernelId, Key, KeyDigest, PastUse, Problem, Query, Request,
     RequestId, RequestState,
@@ -18,9 +18,10 @@ use tokio::sync::{Semaphore, SemaphorePermit};
 use tokio::time::Instant;
 
 use super::key::GivenKey;
-use super::lookup::{Untold, find};
+use super::lookup::{Untold, ask_indexes, find};
 use super::{ApiState, Pass};
 use crate::absence::Moment;
+use crate::indexer::{self, Question};
 
 /// The bytes of the calls that wait for a search, which the node's door does not count yet. An allowance bounds its own.
 static ROOM: Semaphore = Semaphore::const_new(128 << 20);
@@ -103,7 +104,17 @@ impl EarlierUse {
             Reply::Refused(problem) | Reply::Unknown(problem) => return Err(problem),
             other => unreachable!("a reply to another kind of operation: {other:?}"),
         };
-        match find(api, (kernel, latest), (call.principal(), call.digest()), deadline).await {
+        let question = Question::Key { kernel, at_least: latest, key };
+        let found = ask_indexes(api, (kernel, call.principal()), question, unless_gap, deadline);
+        let found = match found.await.transpose() {
+            Some(found) => found,
+            // A gap may take long to fill, and only a key that the kernel seems to know need wait for that.
+            None if self.use_by(api, (key, latest), deadline).await? == PastUse::No => {
+                return Ok(false);
+            }
+            None => find(api, (kernel, latest), (call.principal(), key), deadline).await,
+        };
+        match found {
             Ok(KeyState::Finished(it)) if it.batch <= latest => {
                 let detail = "this key was used longer ago than the key window; /v1/keys has that \
                               call's answer, and a new call needs a new key";
@@ -114,11 +125,7 @@ impl EarlierUse {
                 match self.use_by(api, (key, until.batch), deadline).await? {
                     PastUse::No => Ok(false),
                     PastUse::Likely => Err(expired_with_its_answer_lost()),
-                    PastUse::Unknown => {
-                        let detail = "nothing can tell whether this key was used, since history is \
-                                      lost and keys had expired before an upgrade; use a UUIDv7 as the key";
-                        Err(Problem::new(Code::KeyExpired, detail))
-                    }
+                    PastUse::Unknown => self.check_unused_before_upgrade(api, call, deadline).await,
                 }
             }
             Err(Untold::EarlierFormat(_, until)) => {
@@ -127,12 +134,36 @@ impl EarlierUse {
                     PastUse::No | PastUse::Unknown => Ok(false),
                 }
             }
-            Err(Untold::Late(why)) => {
-                let detail =
-                    format!("no index of kernel {kernel} says whether this key was used: {why}");
-                Err(Problem::new(Code::Unavailable, detail))
+            Err(Untold::Late(why)) => Err(self.unavailable(&why)),
+        }
+    }
+
+    /// The keys that had expired by then have left no trace in the kernel.
+    async fn check_unused_before_upgrade(
+        &self,
+        api: &ApiState,
+        call: &Request,
+        deadline: Instant,
+    ) -> Result<bool, Problem> {
+        let question = Question::UsedBeforeUpgrade(self.kernel, call.digest());
+        let read =
+            |it| if let indexer::Answer::UsedBeforeUpgrade(it) = it { Some(it) } else { None };
+        match ask_indexes(api, (self.kernel, call.principal()), question, read, deadline).await {
+            Ok(false) => Ok(false),
+            Ok(true) => Err(expired_with_its_answer_lost()),
+            Err(Untold::Late(why)) => Err(self.unavailable(&why)),
+            Err(Untold::Lost(..) | Untold::EarlierFormat(..)) => {
+                let detail = "nothing can tell whether this key was used, since history is \
+                              lost and keys had expired before an upgrade; use a UUIDv7 as the key";
+                Err(Problem::new(Code::KeyExpired, detail))
             }
         }
+    }
+
+    fn unavailable(&self, why: &str) -> Problem {
+        let detail =
+            format!("no index of kernel {} says whether this key was used: {why}", self.kernel);
+        Problem::new(Code::Unavailable, detail)
     }
 
     async fn use_by(
@@ -147,6 +178,15 @@ impl EarlierUse {
             Reply::Refused(problem) | Reply::Unknown(problem) => Err(problem),
             other => unreachable!("a reply to another kind of operation: {other:?}"),
         }
+    }
+}
+
+/// An index's answer, in which a gap counts as no state.
+fn unless_gap(answer: indexer::Answer) -> Option<Result<Option<KeyState>, Unanswered>> {
+    match answer {
+        indexer::Answer::Key(Err(Unanswered::Gap(_))) => Some(Ok(None)),
+        indexer::Answer::Key(state) => Some(state.map(Some)),
+        _ => None,
     }
 }
 
