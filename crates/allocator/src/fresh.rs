@@ -24,9 +24,6 @@ const COLLECT_PAUSE: Duration = Duration::from_secs(1);
 /// The smallest of mimalloc's own pages.
 const SMALL_PIECE_KIB: std::ffi::c_long = 64;
 
-/// What mimalloc reserves at first. It doubles that for every eight.
-const ARENA_KIB: std::ffi::c_long = 256 << 10;
-
 /// Which huge pages blocks have come from. Beyond 128 GiB two share a place, and one is not mapped ahead.
 static USED: [AtomicBool; 1 << 16] = [const { AtomicBool::new(false) }; _];
 static USED_COUNT: AtomicUsize = AtomicUsize::new(0);
@@ -53,10 +50,17 @@ pub fn start_memory_thread() -> std::io::Result<()> {
     Ok(())
 }
 
-/// Call it before the first allocation. A reserve counts in full under `ulimit -d`, so mimalloc's own gigabyte could leave no room for stacks.
-pub fn reserve_in_small_steps() {
-    mimalloc::option_set(mimalloc::sys::mi_option_arena_reserve, ARENA_KIB);
-}
+/// A reserve counts in full under `ulimit -d`, so mimalloc's own gigabyte could leave no room for stacks. The first is made before `main`.
+#[cfg(target_os = "linux")]
+#[used]
+#[unsafe(link_section = ".init_array.00099")]
+static AT_START: extern "C" fn() = {
+    extern "C" fn reserve_in_small_steps() {
+        // In KiB. mimalloc doubles that for every eight.
+        mimalloc::option_set(mimalloc::sys::mi_option_arena_reserve, 256 << 10);
+    }
+    reserve_in_small_steps
+};
 
 /// From now on, free memory goes back to the system even if that splits a huge page. Until then one live block keeps 2 MiB.
 pub fn give_back_in_small_pieces() {

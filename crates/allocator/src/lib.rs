@@ -16,7 +16,7 @@ use std::ptr::{self, null_mut};
 use mimalloc::MiMalloc;
 
 use crate::fresh::note;
-pub use crate::fresh::{give_back_in_small_pieces, reserve_in_small_steps, start_memory_thread};
+pub use crate::fresh::{give_back_in_small_pieces, start_memory_thread};
 
 /// Every kept block is aligned to this, and a multiple of it.
 const GRAIN: usize = 16;

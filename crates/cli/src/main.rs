@@ -170,7 +170,6 @@ enum Fault {
 }
 
 fn main() -> ExitCode {
-    crank_allocator::reserve_in_small_steps();
     let parser = paths::expanding_home(Crank::command());
     let parser = match config_file::apply(parser, std::env::args_os()) {
         Ok(parser) => parser,
