@@ -23,6 +23,7 @@ pub mod holds;
 pub mod locks;
 pub mod prepared;
 pub mod record;
+pub mod refusals;
 pub mod restarts;
 pub mod run_size;
 pub mod scope;

@@ -191,7 +191,9 @@ impl History {
         }
 
         let model = Model::new(&self.population);
-        let order = Search::new(&transactions, &self.events).find_order(&model)?;
+        let order =
+            Search::new(&transactions, &self.events, attempts.iter().any(|it| it.has_holds))
+                .find_order(&model)?;
         self.clock.map_or(Ok(()), |clock| clock.check(&order))?;
         attempts.extend(refusals::cancelled_timers(&order, self.clock));
         refusals::check(&model, &order, attempts)

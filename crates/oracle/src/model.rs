@@ -53,8 +53,10 @@ pub(crate) struct Run<'a> {
     /// The time that it has read.
     time_ms: Option<u64>,
     before: &'a Model,
-    /// The real run's notes. An escrow's refusal need not be true at the commit, so it is taken from these, and checked later.
+    /// The real run's notes. A refusal that need not be true in the serial order is taken from these, and checked later.
     witness: &'a str,
+    /// Whether any refusal may be such, since it is a workflow's, or may be for a workflow's hold. One at a deadline always is.
+    trusts_refusals: bool,
 }
 
 /// A change that an escrow has refused.
@@ -141,7 +143,7 @@ impl Model {
 }
 
 impl<'a> Run<'a> {
-    pub fn new(before: &'a Model, witness: &'a str) -> Self {
+    pub fn new(before: &'a Model, witness: &'a str, trusts_refusals: bool) -> Self {
         let (events, refusals, passed, overtaken, time_ms) = Default::default();
         Self {
             model: before.clone(),
@@ -152,6 +154,7 @@ impl<'a> Run<'a> {
             time_ms,
             before,
             witness,
+            trusts_refusals,
         }
     }
 
@@ -171,7 +174,7 @@ impl<'a> Run<'a> {
     /// Takes back all that an undo owes, or nothing.
     pub fn undo(&mut self, path: &str) -> Ending {
         let owed = self.model.owed.insert(path.into(), None).flatten().unwrap_or_default();
-        match self.change(path, owed.iter().map(|(purse, sum)| (&**purse, *sum)).collect()) {
+        match self.change(path, owed.iter().map(|(purse, sum)| (&**purse, *sum)).collect(), false) {
             None => Ending::Returned(String::new()),
             Some(_) => Ending::Failed(self.witness.into()),
         }
@@ -278,8 +281,12 @@ impl<'a> Run<'a> {
                 let timer = self.cell(actor)?.timer.take();
                 notes.note_option(path, timer.map(|it| self.model.timers.remove(&it).is_some()));
             }
-            Op::Add(amount, _) | Op::Hold(amount, _) => {
-                let refusal = self.change(path, BTreeMap::from([(actor, i128::from(*amount))]));
+            Op::Add(amount, wait_ms) | Op::Hold(amount, wait_ms) => {
+                let refusal = self.change(
+                    path,
+                    BTreeMap::from([(actor, i128::from(*amount))]),
+                    wait_ms.is_some(),
+                );
                 is_good = refusal.is_none();
                 notes.note(path, refusal.map_or("done", |(why, _)| why));
             }
@@ -287,8 +294,8 @@ impl<'a> Run<'a> {
                 is_good = false;
                 notes.note(path, "late");
             }
-            Op::Transfer(legs, _) => {
-                let refusal = self.change(path, net(legs));
+            Op::Transfer(legs, wait_ms) => {
+                let refusal = self.change(path, net(legs), wait_ms.is_some());
                 is_good = refusal.is_none();
                 notes.note(path, refusal.map_or("done".into(), |(why, id)| format!("{why}:{id}")));
             }
@@ -349,12 +356,20 @@ impl<'a> Run<'a> {
         &mut self,
         path: &str,
         changes: BTreeMap<&'p str, i128>,
+        has_deadline: bool,
     ) -> Option<(&'static str, &'p str)> {
         let seen = self.witnessed(path);
         let was_refused = |why: &str, purse: &str| seen == why || seen == format!("{why}:{purse}");
         for (&purse, &change) in &changes {
             let why = reason(change);
             if change != 0 && was_refused(why, purse) {
+                if !self.trusts_refusals && !has_deadline {
+                    // A transfer may name any party that is short.
+                    match self.fits(purse, change) {
+                        true => continue,
+                        false => return Some((why, purse)),
+                    }
+                }
                 let total = self.model.purses[purse] - self.before.purses[purse] + change;
                 self.refusals.push(Refusal {
                     path: path.into(),
@@ -366,7 +381,7 @@ impl<'a> Run<'a> {
             }
         }
         for (&purse, &change) in &changes {
-            if !(0..=AMOUNT_MAX).contains(&(self.model.purses[purse] + change)) {
+            if !self.fits(purse, change) {
                 return Some((reason(change), purse));
             }
         }
@@ -374,6 +389,10 @@ impl<'a> Run<'a> {
             *self.model.purses.get_mut(purse).expect("the purse was opened") += change;
         }
         None
+    }
+
+    fn fits(&self, purse: &str, change: i128) -> bool {
+        (0..=AMOUNT_MAX).contains(&(self.model.purses[purse] + change))
     }
 
     /// What the real run has noted at a step.

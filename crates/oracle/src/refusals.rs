@@ -1,4 +1,4 @@
-//! The one departure from a serial run: an escrow's refusal need only be true when it is given, counting holds.
+//! The refusals that the serial order cannot judge: a workflow's, one at a deadline, and any beside a workflow's holds.
 //!
 //! While a transaction runs, its purse has at least what had been confirmed when it began, less all that the transactions
 //! beside it could take or hold. A refusal of less than that is untrue. The same holds for overflows, from above.
@@ -21,18 +21,21 @@ pub(crate) struct Attempt {
     span: Span,
     /// For each purse, the sum of all debits in its program, and that of all credits.
     reach: BTreeMap<String, (i128, i128)>,
+    /// Whether it is a workflow that holds amounts.
+    pub has_holds: bool,
 }
 
 impl Attempt {
     pub fn new(actor: &str, job: &Job, span: Span) -> Self {
-        let mut attempt = Self { path: job.path.clone(), span, reach: BTreeMap::new() };
+        let mut attempt =
+            Self { path: job.path.clone(), span, reach: BTreeMap::new(), has_holds: false };
         attempt.add_program(actor, &job.program.parse().expect("that is a program"));
         attempt
     }
 
     /// The undo of some of these, which has this path and this span.
     pub fn undo_of(steps: &[Self], path: String, span: Span) -> Self {
-        let mut undo = Self { path, span, reach: BTreeMap::new() };
+        let mut undo = Self { path, span, reach: BTreeMap::new(), has_holds: false };
         for (purse, (debits, credits)) in steps.iter().flat_map(|it| &it.reach) {
             [debits, credits].into_iter().for_each(|change| undo.add_change(purse, -change));
         }
@@ -41,6 +44,7 @@ impl Attempt {
 
     fn add_program(&mut self, actor: &str, program: &Program) {
         for step in &program.0 {
+            self.has_holds |= matches!(step.op, Op::Hold(..));
             match &step.op {
                 Op::Add(amount, _) | Op::Hold(amount, _) => {
                     self.add_change(actor, i128::from(*amount))

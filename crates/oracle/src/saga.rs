@@ -146,7 +146,7 @@ mod tests {
         let (mut transactions, mut attempts, events) = (vec![read], Vec::new(), BTreeSet::new());
         let saga = Saga::new(&request, at(0, 5), Err(failure)).map_err(|it| it.rule)?;
         saga.add_to(&mut BTreeMap::new(), &mut transactions, &mut attempts).unwrap();
-        let order = Search::new(&transactions, &events).find_order(&model);
+        let order = Search::new(&transactions, &events, false).find_order(&model);
         order.and_then(|it| refusals::check(&model, &it, attempts)).map_err(|it| it.rule)
     }
 

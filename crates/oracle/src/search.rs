@@ -86,6 +86,8 @@ pub(crate) struct Placed<'a> {
 pub(crate) struct Search<'a> {
     transactions: &'a [Transaction],
     events: &'a BTreeSet<String>,
+    /// Whether a workflow may have held amounts. The model does not know when.
+    has_holds: bool,
     /// The indices of the transactions, in the order in which they are tried.
     by_time: Vec<usize>,
     /// For each value of a field or a row, who has read it.
@@ -102,7 +104,11 @@ pub(crate) struct Search<'a> {
 }
 
 impl<'a> Search<'a> {
-    pub fn new(transactions: &'a [Transaction], events: &'a BTreeSet<String>) -> Self {
+    pub fn new(
+        transactions: &'a [Transaction],
+        events: &'a BTreeSet<String>,
+        has_holds: bool,
+    ) -> Self {
         let mut by_time = Vec::from_iter(0..transactions.len());
         by_time.sort_by_key(|index| {
             (transactions[*index].span.decided, transactions[*index].span.crank)
@@ -119,6 +125,7 @@ impl<'a> Search<'a> {
         Self {
             transactions,
             events,
+            has_holds,
             by_time,
             readers,
             deliveries: Deliveries::new(transactions),
@@ -215,7 +222,9 @@ impl<'a> Search<'a> {
             }
             _ => None,
         };
-        let mut run = Run::new(delivered.as_ref().map_or(model, |it| &it.0), ending.notes());
+        let trusts_refusals = self.has_holds || matches!(work, Work::Undoable { .. } | Work::Undo);
+        let mut run =
+            Run::new(delivered.as_ref().map_or(model, |it| &it.0), ending.notes(), trusts_refusals);
         let expected = match (work, &delivered) {
             (Work::Request(actor, job) | Work::Stage(actor, job), _)
             | (_, Some((_, actor, job))) => run.method(actor, job),

@@ -8,7 +8,7 @@
 //! | [`calls`] | A call: nested on this kernel, or by way of the tape |
 //! | [`asks`] | What a handler may ask, and the locks that this takes |
 //! | [`amounts`], [`transfer`] | Changes to escrows, and waiting for funds |
-//! | [`refusals`] | Waiting until a refusal is certain |
+//! | [`refusals`], [`refusal_order`] | Waiting until a refusal is certain, and its place in the serial order |
 //! | [`moves`] | Deciding at the kernel of a crowded actor |
 //! | [`sends`] | Delivering a message before a later call to the same actor |
 //! | [`circles`] | Transactions that wait for each other's lanes |
@@ -32,6 +32,7 @@ pub mod order;
 pub mod overload;
 pub mod part;
 pub mod reads;
+pub mod refusal_order;
 pub mod refusals;
 pub mod root;
 pub mod sends;

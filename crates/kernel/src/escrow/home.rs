@@ -206,6 +206,15 @@ impl<'a, S: Store> Home<'a, S> {
         (account.has_line() && account.has_all_rights()).then(|| account.home_rights(status).spend)
     }
 
+    /// Follows a write of an asset's account by the library of format 5, which knows of no lines.
+    pub fn restore_line(&mut self, asset: &str) {
+        if !Line::new(self.store, asset).is_empty() {
+            let mut account = self.account(asset);
+            account.set_has_line(true);
+            self.save(asset, &mut account);
+        }
+    }
+
     /// Follows any change to an asset's line.
     pub(super) fn review_line(&mut self, asset: &str) {
         let mut account = self.account(asset);

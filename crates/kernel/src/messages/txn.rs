@@ -13,6 +13,7 @@ use crate::api::origin::Origin;
 use crate::api::rules::TICK_BITS;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Handover, Lane, Message};
+use crate::txn::refusals::Refusals;
 use crate::{ActorId, KernelId, Time};
 
 /// Names a transaction by the vat in which it began. That vat's kernel is its root.
@@ -151,6 +152,9 @@ pub(crate) struct Thread {
     pub silences: u8,
     /// The most that a method has asked for which one with no mark has forwarded to. It counts if it is more than the terms give.
     pub fuel_factor: u8,
+    /// Whether a part other than the root has changed anything, even in a call that is dropped.
+    pub has_changes: bool,
+    pub refusals: Refusals,
 }
 
 /// On which kernels handlers have read [the time](crate::crank::txn::time).
@@ -169,6 +173,8 @@ impl Thread {
         self.fuel = self.fuel.saturating_add(other.fuel.saturating_sub(fuel_before));
         self.fuel_factor = self.fuel_factor.max(other.fuel_factor);
         self.has_sent |= other.has_sent;
+        self.has_changes |= other.has_changes;
+        self.refusals.merge(other.refusals);
         self.is_at_branch |= other.is_at_branch;
         self.time_readers = self.time_readers.max(other.time_readers);
         self.locked_at = self.locked_at.max(other.locked_at);
@@ -207,6 +213,11 @@ impl Dropped {
                 _ => self.0.push((first, end)),
             }
         }
+    }
+
+    /// Whether these are all of so many calls.
+    pub fn are_all(&self, calls: u32) -> bool {
+        self.0 == [(0, calls)]
     }
 
     pub fn contains(&self, call: u32) -> bool {
@@ -346,6 +357,8 @@ pub(crate) enum Setback {
     Overloaded(VatId),
     /// A part has passed a limit, perhaps only because its root had read a stale value.
     PartFailed(Failure),
+    /// It rests on a refusal that [needed a lock](crate::crank::txn::refusal_order).
+    UnlockedRefusal,
 }
 
 impl Setback {

@@ -34,6 +34,9 @@ pub(crate) struct Record {
     /// How many of its attempts have let go of a kernel that was silent.
     #[serde(deserialize_with = "format_7::added")]
     pub silences: u8,
+    /// At the root: whether each refusal [must take its lock](crate::crank::txn::refusal_order).
+    #[serde(deserialize_with = "format_7::added")]
+    pub locks_refusals: bool,
 
     // The rest is of the present attempt.
     pub tape: Tape,
@@ -58,6 +61,9 @@ pub(crate) struct Record {
     /// When it has last taken a lock.
     #[serde(deserialize_with = "format_7::added")]
     pub locked_at: Time,
+    /// Whether it has taken a lock or a hold since its pass began.
+    #[serde(deserialize_with = "format_7::added")]
+    pub has_grown: bool,
 }
 
 /// What a request is answered with if its transaction commits.
@@ -160,7 +166,7 @@ impl Record {
         self.end_attempt();
         self.locks.clear();
         self.holds.clear();
-        (self.terms, self.root, self.wait, self.silences) = Default::default();
+        (self.terms, self.root, self.wait, self.silences, self.locks_refusals) = Default::default();
         (self.check_at, self.last_crank, self.takes_locks) = (None, None, false);
     }
 
@@ -179,6 +185,7 @@ impl Record {
             last_crank: _,
             takes_locks: _,
             silences: _,
+            locks_refusals: _,
             locks: _,
             holds: _,
             tape,
@@ -191,6 +198,7 @@ impl Record {
             has_served,
             answer,
             locked_at,
+            has_grown,
         } = self;
         tape.clear();
         *prepared = Prepared::default();
@@ -198,7 +206,14 @@ impl Record {
         flushed.clear();
         strife.blocked.clear();
         (*deadline, *told_root, strife.is_pressed, *has_served, *answer) = Default::default();
-        *locked_at = Time::default();
+        (*locked_at, *has_grown) = Default::default();
+    }
+
+    /// Forgets what holds only for the pass that has ended.
+    pub fn end_pass(&mut self) {
+        self.tape.clear();
+        self.flushed.clear();
+        self.has_grown = false;
     }
 
     /// Fetches what it keeps on the heap.

@@ -66,6 +66,8 @@ pub(crate) struct RunState {
     pub is_tentative: bool,
     /// The first that it has not waited for.
     pub passed_lock: Option<Wait>,
+    /// Whether the change that is being tried is [asked for again](crate::crank::txn::refusal_order) if its refusal is not certain.
+    pub refuses_at_once: bool,
     /// The busiest of the crowded vats that a root has met.
     pub busiest: Option<Crowd>,
     /// What leaves if the run is interrupted.
@@ -217,6 +219,7 @@ impl RunState {
             is_leaf,
             is_tentative,
             passed_lock,
+            refuses_at_once,
             busiest,
             outgoing,
             sums,
@@ -233,7 +236,7 @@ impl RunState {
         (*is_used, *is_atomic, *has_rolled_back, *is_rehearsal) = Default::default();
         (*has_tried_candidate, *is_leaf, *is_tentative, *committed_as_leg) = Default::default();
         (*cursor, *new_locks, *asks, *busiest, *timer, *decided) = Default::default();
-        *ends_at_workflow = false;
+        (*ends_at_workflow, *refuses_at_once) = (false, false);
         *interrupt = None;
         *awaited = None;
         *passed_lock = None;

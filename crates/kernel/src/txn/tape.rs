@@ -41,6 +41,8 @@ pub(crate) enum Pin {
     AskedHome(Option<Vec<usize>>),
     /// With the amounts that would have been needed.
     Refused(Box<(Refusal, Vec<(String, i64)>)>),
+    /// The same, where that [has taken no lock](crate::crank::txn::refusal_order).
+    RefusedWithoutLock(Box<(Refusal, Vec<(String, i64)>)>),
 }
 
 impl Tape {

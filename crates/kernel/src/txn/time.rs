@@ -8,6 +8,7 @@ use crate::Time;
 use crate::messages::txn::{Path, Thread};
 use crate::txn::locks::Lock;
 use crate::txn::record::Kernels;
+use crate::txn::refusals::Refusals;
 
 /// Beyond so many actors, all of a kernel's count as having been shown the latest of their times.
 const ACTORS_AHEAD_MAX: usize = 4096;
@@ -23,12 +24,14 @@ pub(crate) struct TimesAhead {
     of_all: Option<Time>,
 }
 
-/// Begins the tape of a root that runs its transaction once more with a later time. All earlier calls are dropped, and all locks are kept.
+/// Begins the tape of a root that runs its transaction once more, for a later time or a later refusal. All earlier calls are dropped, and all locks are kept.
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) struct Pass {
     path: Path,
     visited: Kernels,
     is_at_branch: bool,
+    /// How many have come before.
+    number: u8,
     /// By how much its time is ahead of its start.
     lead_ms: u64,
     /// When that time will have come, by the root's clock. It must not end before.
@@ -74,7 +77,8 @@ impl Pass {
             lead_ms.saturating_add(early_ms).saturating_mul(2).min(most)
         });
         let (visited, not_before) = (visited[..].into(), Time(now.0.saturating_add(lead_ms)));
-        Self { path, visited, is_at_branch, lead_ms, not_before }
+        let number = last.map_or(1, |it| it.number.saturating_add(1));
+        Self { path, visited, is_at_branch, number, lead_ms, not_before }
     }
 
     pub fn lead_ms(&self) -> u64 {
@@ -84,7 +88,8 @@ impl Pass {
     /// What control begins with.
     pub fn thread(&self) -> Thread {
         let (path, visited) = (self.path.clone(), self.visited[..].into());
-        Thread { path, visited, is_at_branch: self.is_at_branch, ..Thread::default() }
+        let refusals = Refusals { pass: self.number, ..Refusals::default() };
+        Thread { path, visited, is_at_branch: self.is_at_branch, refusals, ..Thread::default() }
     }
 }
 

@@ -129,17 +129,3 @@ fn at_a_busy_asset_a_refusal_in_doubt_bars_nobody_and_waits_only_until_it_is_cer
         }
     }
 }
-
-/// This is expected to fail. See `journal/bugs/refusal-older-than-the-reads-before-it.md`.
-#[test]
-#[should_panic(expected = "it has seen the payment")]
-fn one_that_has_seen_a_payment_is_not_then_refused_that_money() {
-    let (mut cluster, [root, ada, other]) = firms(3, [0, 1, 2]);
-    let mut script = vec![IsBooked(1), Try(ada.clone(), vec![Apply(-150)])];
-    script.extend(vec![call(&other, &[]); 20]);
-    let request = cluster.begin_deal(&root, &script);
-    cluster.run_for(9);
-    cluster.deal(&root, &[call(&ada, &[Apply(100)]), Book(1)]);
-    let lines = cluster.wait(request).result::<deals_actors::Report>().lines;
-    assert!(lines[0] == "false" || lines.len() == 1, "it has seen the payment: {lines:?}");
-}

@@ -10,6 +10,15 @@ type Line<'a> = (u64, u64, &'a str, &'a str, &'a str);
 
 /// The requests are `r0`, `r1` and so on. There are two cells, and a purse with 1.
 fn judge(lines: &[Line<'_>]) -> Result<(), &'static str> {
+    judge_with(lines, false)
+}
+
+/// The same for a history in which workflows have held amounts.
+fn judge_beside_holds(lines: &[Line<'_>]) -> Result<(), &'static str> {
+    judge_with(lines, true)
+}
+
+fn judge_with(lines: &[Line<'_>], has_holds: bool) -> Result<(), &'static str> {
     let population =
         Population { cells: vec!["a".into(), "b".into()], purses: [("p".into(), 1)].into() };
     let (mut transactions, mut attempts) = (Vec::new(), Vec::new());
@@ -28,7 +37,8 @@ fn judge(lines: &[Line<'_>]) -> Result<(), &'static str> {
     }
     let (model, events) = (Model::new(&population), BTreeSet::new());
     let clock = Clock { ticks_per_ms: 1, skew_ms: 0 };
-    let order = Search::new(&transactions, &events).find_order(&model).map_err(|it| it.rule)?;
+    let order =
+        Search::new(&transactions, &events, has_holds).find_order(&model).map_err(|it| it.rule)?;
     attempts.extend(refusals::cancelled_timers(&order, Some(clock)));
     clock
         .check(&order)
@@ -88,17 +98,25 @@ fn a_call_follows_a_message_that_was_sent_before_it_began() {
 #[test]
 fn only_a_hold_beside_it_explains_a_refusal() {
     let holder = (0, 5, "p", "add -1 fail", "r0.0=done");
-    assert_eq!(judge(&[holder, (4, 7, "p", "try add -1", "r1.0=short")]), Ok(()));
+    assert_eq!(judge_beside_holds(&[holder, (4, 7, "p", "try add -1", "r1.0=short")]), Ok(()));
     assert_eq!(
-        judge(&[holder, (6, 7, "p", "try add -1", "r1.0=short")]),
+        judge_beside_holds(&[holder, (6, 7, "p", "try add -1", "r1.0=short")]),
         Err("a refusal is untrue")
     );
 }
 
 #[test]
+fn a_refusal_is_in_the_order_with_the_other_reads() {
+    let payment = (0, 9, "a", "call p { add 1 } set", "r0.0.0=done r0.1=a");
+    let refused = |notes| judge(&[payment, (0, 9, "a", "get call p { try add -2 }", notes)]);
+    assert_eq!(refused("r1.0=a r1.1.0=short"), Ok(()));
+    assert_eq!(refused("r1.0=r0.1 r1.1.0=short"), NO_ORDER);
+}
+
+#[test]
 fn two_refusals_do_not_excuse_each_other() {
     let both = [(0, 5, "p", "try add -1", "r0.0=short"), (0, 5, "p", "try add -1", "r1.0=short")];
-    assert_eq!(judge(&both), Err("a refusal is untrue"));
+    assert_eq!(judge_beside_holds(&both), Err("a refusal is untrue"));
 }
 
 #[test]
@@ -122,7 +140,7 @@ fn a_change_is_short_at_its_deadline_and_late_only_after_it() {
 fn a_cancelled_timer_explains_a_refusal_only_once_it_is_due() {
     let refused_at = |time| {
         let timer = (0, 1, "a", "timer 5 { call p { add -1 } }", "");
-        judge(&[
+        judge_beside_holds(&[
             timer,
             (2, time, "p", "try add -1", "r1.0=short"),
             (8, 9, "a", "cancel", "r2.0=true"),

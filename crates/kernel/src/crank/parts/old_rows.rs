@@ -10,6 +10,7 @@ use crank_format_5::escrow as old;
 use crate::Fault;
 use crate::actors::{ActorName, Actors};
 use crate::api::id::TaskId;
+use crate::crank::parts::asks::Part;
 use crate::crank::reader::check_row;
 use crate::crank::writer::Writer;
 use crate::escrow::{Account, Heard, Held, Page, Status};
@@ -20,6 +21,7 @@ use crate::parts::rows::{
     read_account, read_value,
 };
 use crate::parts::to_cbor;
+use crate::txn::locks::{Item, Mode};
 
 fn convert(map: &str, row: &[u8], home: Option<&Status>) -> Result<Option<Vec<u8>>, Fault> {
     Ok(Some(match map {
@@ -91,6 +93,7 @@ pub(crate) fn put(
 ) -> Result<(), Halt> {
     check_row(map, key)?;
     check_size("a stored value", row.unwrap_or_default(), crate::VALUE_BYTES_MAX)?;
+    writer.lock(Item::Escrow, Mode::Shared)?;
     let status = whole_status(writer)?;
     // These bytes are the guest's, so they must not stop the replica.
     let malformed = |_| Halt::violation(format!("a row of `{map}` is not the escrow's"));
@@ -115,6 +118,11 @@ pub(crate) fn put(
         let has_holds = has_holds(actors, writer.name, writer.task.id);
         *effects.claims.edit(&writer.task.claims) =
             if has_holds { Claims::left_behind() } else { Claims::default() };
+    } else if map != old::STATUS {
+        let asset = crate::parts::rows::text_of(key)?;
+        let mut part = Part::new(writer).expect("its program has an escrow");
+        part.home().restore_line(&asset);
+        writer.crank.fuel += part.finish()?;
     }
     Ok(())
 }

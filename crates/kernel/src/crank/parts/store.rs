@@ -441,7 +441,9 @@ impl Store for PartStore<'_, '_, '_> {
     }
 
     fn note_refusal(&mut self, asset: &str) {
-        self.writer.crank.flush_holders(self.writer.name, Item::Asset(asset));
+        if !self.writer.crank.work.scope.run.refuses_at_once {
+            self.writer.crank.flush_holders(self.writer.name, Item::Asset(asset));
+        }
     }
 
     #[inline]

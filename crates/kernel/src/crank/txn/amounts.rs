@@ -123,6 +123,8 @@ struct Manner<'a> {
     is_transfer: bool,
     /// Whether the changes are only held, and a workflow ends that hold after the commit.
     leaves_hold: bool,
+    /// Whether they are all that their transaction does, so that nothing else rests on a refusal.
+    is_workflows: bool,
 }
 
 impl Writer<'_, '_> {
@@ -280,6 +282,7 @@ impl Writer<'_, '_> {
                     let active = self.crank.state.apps.active_for(self.actor.actor_type);
                     check_consent(active.unwrap_or(self.program), from, self.actor)?;
                 }
+                manner.is_workflows = matches!(asker, Asker::Workflow { .. });
                 manner.leaves_hold = matches!(asker, Asker::Workflow { aim: Aim::Hold, .. });
                 if !Part::new(self).expect("its program has an escrow").exists()? {
                     return Ok(Ruling::Absent);
@@ -348,8 +351,12 @@ impl Writer<'_, '_> {
         let (is_branch, scope) = (parse_branch_id(self.actor.id).is_some(), &self.crank.work.scope);
         match what.and_then(|what| scope.record.tape.pinned(ask, what)) {
             Some(Pin::AskedHome(wants)) => return Ok(Tried::AskHome(wants.clone())),
-            Some(Pin::Refused(it)) => {
-                return Ok(Tried::Ruled(Ruling::Refused(it.0.clone(), it.1.clone())));
+            Some(pin @ (Pin::Refused(it) | Pin::RefusedWithoutLock(it))) => {
+                let ruling = Ruling::Refused(it.0.clone(), it.1.clone());
+                if let Pin::RefusedWithoutLock(_) = pin {
+                    self.crank.note_unlocked_refusal(ask);
+                }
+                return Ok(Tried::Ruled(ruling));
             }
             _ if is_branch && scope.record.terms.lessons.avoids_branches => {
                 return Ok(Tried::AskHome(None));
@@ -360,16 +367,28 @@ impl Writer<'_, '_> {
             // A hold would leave a trace of an actor that may never come to be, and the handler's end would not see the change.
             self.lock_escrow()?;
         }
+        // One with a deadline is refused for how things stood then, which nothing can change.
+        let is_read =
+            manner.lines == Lines::Passes && !manner.is_workflows && self.crank.orders_refusals();
+        self.crank.work.scope.run.refuses_at_once = is_read && self.crank.asks_again_if_refused();
         let tried = match self.holds_amounts() {
-            true => self.hold_changes(changes, manner)?,
-            false => self.make_changes(changes, manner)?,
+            true => self.hold_changes(changes, manner),
+            false => self.make_changes(changes, manner),
         };
+        self.crank.work.scope.run.refuses_at_once = false;
+        let tried = tried?;
         self.crank.pass_on_interrupt()?;
         let pin = match &tried {
             Tried::Ruled(Ruling::Refused(refusal, need)) => {
                 self.check_own_branches(self.branch_bit(), manner)?;
+                let (Refusal::Short(asset) | Refusal::Overflow(asset)) = refusal;
+                let mut pin: fn(_) -> _ = Pin::Refused;
+                if is_read && !is_branch && !self.lock_refusal(asset)? {
+                    self.crank.note_unlocked_refusal(ask);
+                    pin = Pin::RefusedWithoutLock;
+                }
                 let takes_locks = self.crank.work.scope.record.takes_locks;
-                takes_locks.then(|| Pin::Refused(Box::new((refusal.clone(), need.clone()))))
+                takes_locks.then(|| pin(Box::new((refusal.clone(), need.clone()))))
             }
             Tried::Ruled(_) => {
                 if is_branch {
@@ -474,7 +493,7 @@ impl Writer<'_, '_> {
                 })
             })?;
             match tried.ok_or_else(|| Halt::violation("this type no longer has an escrow"))? {
-                Ok(Decision::Done) => {}
+                Ok(Decision::Done) => self.crank.work.scope.record.has_grown = true,
                 Ok(Decision::Refused(refusal)) => {
                     return Ok(Tried::Ruled(Ruling::Refused(refusal.into_owned(), own_all(&sums))));
                 }

@@ -703,7 +703,9 @@ impl Crank<'_> {
             self.roll_back_to(savepoint);
             self.change_draft(|draft| draft.drop_calls(|it| thread.path.dropped.contains(it)));
         }
-        self.work.scope.run.thread = thread;
+        // A root without locks may have been refused in this run, and not in the one that gave control away.
+        let own = mem::replace(&mut self.work.scope.run.thread, thread).refusals.unlocked;
+        self.work.scope.run.thread.refusals.add(own);
     }
 
     /// Runs the calls of a message on the tape, and replies. One that has replies itself is given back.
@@ -735,11 +737,12 @@ impl Crank<'_> {
         }
         let runs = first_run..self.next_logged();
         self.change_draft(|draft| draft.served.push((number, runs)));
-        let may_wake = self.may_wake_waiters();
+        let (may_wake, has_changes) = (self.may_wake_waiters(), !is_root && self.has_changes());
         let (effects, run) = (&self.work.effects, &mut self.work.scope.run);
         run.is_leaf = false;
         run.served.truncate(savepoint.served);
         run.served.push((number, savepoint));
+        run.thread.has_changes |= has_changes;
         run.thread.has_sent |= may_wake || effects.messages.len() + effects.alarms.len() > 0;
 
         let results = |bytes: &mut Vec<u8>| {

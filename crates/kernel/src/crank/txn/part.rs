@@ -97,8 +97,13 @@ impl Crank<'_> {
         self.blame_for(&why);
         self.end_attempt()?;
         let id = self.work.scope.take_record().terms.id;
-        let why =
-            if let Setback::Failed(failure) = why { Setback::PartFailed(failure) } else { why };
+        let why = match why {
+            Setback::Failed(_) if !self.work.scope.run.thread.refusals.are_all_locked() => {
+                Setback::UnlockedRefusal
+            }
+            Setback::Failed(failure) => Setback::PartFailed(failure),
+            why => why,
+        };
         self.signal(id.txn.vat, &TxnMessage::Report(id, why))
     }
 

@@ -55,6 +55,7 @@ impl Crank<'_> {
         let (lock, vat) = (Lock::of(home, Item::Asset(asset)), home.vat());
         let (is_interrupted, record) = (self.work.scope.is_interrupted(), &self.work.scope.record);
         if is_interrupted
+            || self.work.scope.run.refuses_at_once
             || !self.state.txns.locks.is_held_against(lock, Mode::Exclusive, record.id())
             || record.flushed.contains(&lock.with_note(STANDS))
         {

@@ -352,6 +352,7 @@ impl Crank<'_> {
                 if root.doom.is_some() => {}
             Setback::Wounded | Setback::Overloaded(_) => {}
             Setback::Diverged | Setback::PartFailed(_) => record.takes_locks = true,
+            Setback::UnlockedRefusal => record.locks_refusals = true,
             Setback::AtBranch => lessons.avoids_branches = true,
             Setback::NotALeaf => lessons.calls_in_turn = true,
             Setback::YoungerAhead(lane) => {
@@ -493,6 +494,9 @@ impl Crank<'_> {
         if let Some(Interrupt::Setback(Setback::Failed(failure))) =
             scope.run.interrupt.take_if(|it| matches!(it, Interrupt::Setback(Setback::Failed(_))))
         {
+            if !scope.run.thread.refusals.are_all_locked() {
+                scope.interrupt(Interrupt::Setback(Setback::UnlockedRefusal));
+            }
             return Err(failure);
         } else if scope.is_interrupted() {
         } else if scope.run.cursor < scope.record.tape.len() {
@@ -501,6 +505,7 @@ impl Crank<'_> {
             scope.interrupt(Interrupt::Setback(Setback::Late(deadline)));
         } else {
             self.check_time();
+            self.check_refusals(end.is_err());
         }
         end
     }

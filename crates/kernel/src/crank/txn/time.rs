@@ -72,13 +72,14 @@ impl Crank<'_> {
     pub(super) fn note_new_lock(&mut self, lock: Lock) {
         let (Scope { record, run, .. }, ahead) =
             (&mut self.work.scope, &self.state.txns.times_ahead);
+        record.has_grown = true;
         if run.frame.role != Role::Escrow {
             let latest = self.state.head.time.max(run.latest_time).max(ahead.of(lock));
             record.locked_at = record.locked_at.max(latest);
         }
     }
 
-    /// Adds to the thread of control what this kernel knows of the time.
+    /// Adds to the thread of control what this kernel knows of the time, and of its locks.
     #[inline]
     pub(super) fn report_time(&mut self) {
         let is_root = self.kernel_of(self.work.scope.record.id().vat) == self.state.id;
@@ -88,6 +89,7 @@ impl Crank<'_> {
             run.thread.time_readers = run.thread.time_readers.max(reader);
         }
         run.thread.locked_at = run.thread.locked_at.max(record.locked_at);
+        run.thread.refusals.has_grown |= run.thread.refusals.pass > 0 && record.has_grown;
     }
 
     /// Has a root's run go on from its earlier passes, if it has made any.
@@ -97,6 +99,7 @@ impl Crank<'_> {
         if let Some(pass) = record.tape.pass() {
             (run.thread, run.cursor) = (pass.thread(), 1);
         }
+        run.thread.refusals.must_lock = record.locks_refusals;
     }
 
     /// At a part that is called: takes the time of its caller, and forgets its tape if all of that is dropped, as it is in a new pass.
@@ -111,7 +114,7 @@ impl Crank<'_> {
         if matches!(record.wait, Wait::Decision)
             && start_of_dropped(served, &thread.path.dropped).is_some_and(|it| it.served == 0)
         {
-            record.tape.clear();
+            record.end_pass();
         }
     }
 
@@ -155,14 +158,21 @@ impl Crank<'_> {
         } else if !record.takes_locks {
             self.take_locks_from_now();
         } else {
-            let early_ms = least.0 - record.terms.now.0;
-            let pass =
-                Pass::after(std::mem::take(&mut run.thread), record.tape.pass(), early_ms, now);
-            record.terms.now = Time(least.max(now).0.saturating_add(pass.lead_ms()));
-            record.tape.clear();
-            record.tape.push(Entry::Pass(Box::new(pass)));
-            (record.has_served, *tried) = (false, Catching::Nothing);
+            self.prepare_pass(least);
+            *tried = Catching::Nothing;
         }
+    }
+
+    /// Drops all that a root has done, and keeps its locks. Its next run has a time of at least this.
+    #[cold]
+    pub(super) fn prepare_pass(&mut self, least: Time) {
+        let (Scope { record, run, .. }, now) = (&mut self.work.scope, self.state.head.time);
+        let early_ms = least.0 - record.terms.now.0;
+        let pass = Pass::after(std::mem::take(&mut run.thread), record.tape.pass(), early_ms, now);
+        record.terms.now = Time(least.max(now).0.saturating_add(pass.lead_ms()));
+        record.end_pass();
+        record.tape.push(Entry::Pass(Box::new(pass)));
+        record.has_served = false;
     }
 
     /// Readies one that has made other calls with a later time, to take its locks with the earlier one.

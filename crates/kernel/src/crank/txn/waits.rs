@@ -46,6 +46,8 @@ impl Crank<'_> {
             _ if !self.minds_locks() => return Ok(()),
             escrow::Message::Recall { asset, .. } => Item::Asset(asset),
             escrow::Message::Close => Item::Escrow,
+            // Only a refusal locks a split actor's escrow. These bring no funds, and its transaction may be waiting for them.
+            escrow::Message::Return { .. } | escrow::Message::Absorb { .. } => return Ok(()),
             _ => return self.lock(part, Item::Escrow, Mode::Shared),
         };
         self.work.scope.record.terms.began = LogicalTime(0);

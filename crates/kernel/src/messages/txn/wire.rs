@@ -5,7 +5,7 @@
 //! replies = kind (1), attempt, thread, number; count; reply ...
 //! commit  = kind (1), attempt, flags (1), decided (6); [dropped]
 //! attempt = vat (8), number, attempt
-//! thread  = flags (1), time readers (1), calls, fuel, visited; [branches (8)]; [locked at (6)]; [dropped, waits, deadline, silences, fuel factor]
+//! thread  = flags (1), time readers (1), calls, fuel, visited; [branches (8)]; [locked at (6)]; [dropped, waits, deadline, silences, fuel factor, refusals]
 //! terms   = now (6), began, seed (8), mark, fuel factor (1), flags (1); [trail, placing, lessons]
 //! call    = [caller's vat (8)], written for (8), lineage (8), depth (1), flags (1), caller, envelope
 //! ```
@@ -53,6 +53,7 @@ const HAS_SENT: u8 = 2;
 const IS_AT_BRANCH: u8 = 4;
 const HAS_BRANCHES: u8 = 8;
 const HAS_LOCKED: u8 = 16;
+const HAS_CHANGES: u8 = 32;
 /// In place of the flag that says whether calls are side by side: they are from the transaction's own vat.
 const ARE_ROOTS: u8 = 2;
 
@@ -412,12 +413,18 @@ fn write_thread(bytes: &mut Vec<u8>, (kind, id): (u8, AttemptId), thread: &Threa
         locked_at,
         silences,
         fuel_factor,
+        has_changes,
+        refusals,
     } = thread;
-    let has_rare =
-        !dropped.0.is_empty() || *waits > 0 || deadline.is_some() || silences | fuel_factor != 0;
+    let has_rare = !dropped.0.is_empty()
+        || *waits > 0
+        || deadline.is_some()
+        || silences | fuel_factor != 0
+        || *refusals != Default::default();
     let flags = flag(HAS_RARE, has_rare)
         | flag(HAS_SENT, *has_sent)
         | flag(IS_AT_BRANCH, *is_at_branch)
+        | flag(HAS_CHANGES, *has_changes)
         | flag(HAS_BRANCHES, *branches != 0)
         | flag(HAS_LOCKED, *locked_at != Time::default());
     let room = ATTEMPT_BYTES_MAX + 10 + TIME_BYTES_MAX + (3 + visited.len()) * NUMBER_BYTES_MAX;
@@ -429,7 +436,7 @@ fn write_thread(bytes: &mut Vec<u8>, (kind, id): (u8, AttemptId), thread: &Threa
         if flags & HAS_LOCKED == 0 { pen } else { write_time(pen, *locked_at) }
     });
     if has_rare {
-        append(bytes, &(dropped, waits, deadline, silences, fuel_factor));
+        append(bytes, &(dropped, waits, deadline, silences, fuel_factor, refusals));
     }
 }
 
@@ -438,6 +445,7 @@ fn read_thread(rest: &mut Reader<'_>) -> Option<Thread> {
     let ([flags], mut thread) = (rest.fixed()?, Thread::default());
     let has = |flag: u8| flags & flag != 0;
     (thread.has_sent, thread.is_at_branch) = (has(HAS_SENT), has(IS_AT_BRANCH));
+    thread.has_changes = has(HAS_CHANGES);
     thread.time_readers = rest.value::<TimeReaders>()?;
     (thread.path.calls, thread.fuel) = (rest.value()?, rest.value()?);
     for _ in 0..rest.value::<u32>()? {
@@ -451,8 +459,8 @@ fn read_thread(rest: &mut Reader<'_>) -> Option<Thread> {
     }
     if has(HAS_RARE) {
         std::hint::cold_path();
-        let Thread { path, deadline, silences, fuel_factor, .. } = &mut thread;
-        (path.dropped, path.waits, *deadline, *silences, *fuel_factor) = rest.value()?;
+        let Thread { path, deadline, silences, fuel_factor, refusals, .. } = &mut thread;
+        (path.dropped, path.waits, *deadline, *silences, *fuel_factor, *refusals) = rest.value()?;
         (*fuel_factor <= crank_abi::FUEL_FACTOR_MAX && *silences <= SILENCES_MAX).then_some(())?;
     }
     Some(thread)
@@ -464,6 +472,7 @@ mod tests {
 
     use super::*;
     use crate::messages::txn::{Dropped, Path, Returned};
+    use crate::txn::refusals::Refusals;
 
     #[test]
     fn each_message_is_read_as_it_was_written_and_only_from_all_of_its_bytes() {
@@ -495,6 +504,8 @@ mod tests {
                 locked_at: Time(1 << 41),
                 silences: if is_rare { SILENCES_MAX } else { 0 },
                 fuel_factor: if is_rare { 64 } else { 0 },
+                has_changes: true,
+                refusals: Refusals { pass: is_rare.into(), ..Refusals::default() },
             };
             let (began, now) = (LogicalTime(12), Time(if is_rare { u64::MAX } else { 1 << 40 }));
             let terms =

@@ -1,0 +1,104 @@
+//! A refusal is a read, and has its place in the serial order with the transaction's other reads.
+//!
+//! Usually it locks the escrow, so that no funds come until its transaction has ended. That costs no message. An actor that is split, or at which
+//! others are open, cannot stand still for each refusal, and gives it without the lock. The transaction then happens at that moment, if it can:
+//!
+//! - It must leave nothing, since those who come after that moment have not seen it.
+//! - It must have had all its locks and holds by then. So it makes another [pass](crate::txn::time::Pass), and is asked again.
+//! - It must have no second such refusal, since that has a moment of its own.
+//!
+//! Otherwise it starts again, and each refusal waits for its lock.
+
+use crate::crank::Crank;
+use crate::crank::writer::Writer;
+use crate::guest::Halt;
+use crate::messages::txn::Setback;
+use crate::parts::rows::Rows;
+use crate::txn::locks::{Item, Lock, Mode};
+use crate::txn::refusals::Unlocked;
+use crate::txn::scope::{Interrupt, Scope};
+
+/// Each further pass has taken another path, since funds have come and gone.
+const PASSES_MAX: u8 = 4;
+
+impl Writer<'_, '_> {
+    /// Keeps the running home's refusal of this asset true until the transaction ends, if it can or must. Says whether it has.
+    pub(super) fn lock_refusal(&mut self, asset: &str) -> Result<bool, Halt> {
+        let (state, Scope { record, run, .. }) = (&*self.crank.state, &self.crank.work.scope);
+        // Without locks the run that commits is refused anew, and only the parts that are open at the asset can make that stale.
+        let item = if record.takes_locks { Item::Escrow } else { Item::Asset(asset) };
+        let (lock, locks) = (Lock::of(self.name, item), &state.txns.locks);
+        let is_alone = !locks.is_held_against(lock, Mode::Exclusive, record.id());
+        let is_whole =
+            Rows::new(&state.actors, self.name).status()?.is_none_or(|it| it.branches() == 0);
+        let takes_lock = run.thread.refusals.must_lock
+            || record.locks.contains(&(lock, Mode::Exclusive))
+            || is_alone && (!record.takes_locks || is_whole && !locks.has_claims_on(lock, 1));
+        if takes_lock {
+            self.lock(item, Mode::Exclusive)?;
+        }
+        Ok(takes_lock)
+    }
+}
+
+impl Crank<'_> {
+    /// A recovery recalls the refusals, and a rehearsal decides nothing.
+    #[inline]
+    pub(super) fn orders_refusals(&self) -> bool {
+        !self.state.restores.is_redoing && !self.work.scope.run.is_rehearsal
+    }
+
+    /// Whether a refusal need not [wait until it is certain](super::refusals), since it will take its lock or be asked for again.
+    #[inline]
+    pub(super) fn asks_again_if_refused(&self) -> bool {
+        let Scope { record, run, .. } = &self.work.scope;
+        run.thread.refusals.must_lock
+            || run.thread.refusals.pass == 0 && record.terms.id.attempt == 0
+    }
+
+    pub(super) fn note_unlocked_refusal(&mut self, ask: u32) {
+        let thread = &mut self.work.scope.run.thread;
+        thread.refusals.add(Unlocked::One(self.state.id.0, thread.path.calls, ask));
+    }
+
+    /// Whether the run has changed anything on this kernel.
+    #[inline]
+    pub(super) fn has_changes(&self) -> bool {
+        let done = self.savepoint();
+        done.writes + done.messages + done.alarms + done.events + done.sums > 0
+    }
+
+    /// Interrupts a root that is about to end, unless its refusals are true at one moment with all else that it has read.
+    #[inline]
+    pub(super) fn check_refusals(&mut self, has_failed: bool) {
+        let scope = &self.work.scope;
+        if !scope.run.thread.refusals.are_all_locked() && !scope.is_interrupted() {
+            self.check_unlocked_refusals(has_failed);
+        }
+    }
+
+    #[cold]
+    fn check_unlocked_refusals(&mut self, has_failed: bool) {
+        let Scope { record, run, .. } = &self.work.scope;
+        if !run.is_atomic || !self.orders_refusals() {
+            return;
+        }
+        let (thread, refusals) = (&run.thread, run.thread.refusals);
+        let parts_have_changes =
+            thread.has_changes && !thread.path.dropped.are_all(thread.path.calls);
+        let leaves_nothing =
+            has_failed || run.has_rolled_back || !parts_have_changes && !self.has_changes();
+        let had_all = refusals.pass > 0 && !refusals.has_grown && !record.has_grown;
+        if !leaves_nothing
+            || refusals.unlocked == Unlocked::Several
+            || !had_all && refusals.pass >= PASSES_MAX
+        {
+            self.set_back(Setback::UnlockedRefusal);
+        } else if !record.takes_locks {
+            self.begin_locking();
+        } else if !had_all {
+            self.prepare_pass(record.terms.now);
+            self.interrupt(Interrupt::Again);
+        }
+    }
+}

@@ -1,0 +1,160 @@
+//! A refusal is in one serial order with all else that its transaction reads and writes.
+
+use deals_actors::Op::{self, *};
+use deals_actors::Report;
+
+use crate::cluster::{Cluster, Ticket};
+use crate::deals::{call, firms, make_scarce, transfer};
+
+/// How the firm that is short stands.
+#[derive(Debug, Clone, Copy)]
+enum Standing {
+    Quiet,
+    Split,
+    /// Another transaction is open there.
+    Shared,
+}
+
+/// `ada` and `bob` have 100 each, on kernels of their own. A call to `idle` only takes time.
+struct Firms {
+    root: String,
+    ada: String,
+    bob: String,
+    idle: String,
+}
+
+impl Firms {
+    fn take(id: &str) -> Op {
+        Try(id.into(), vec![Apply(-150)])
+    }
+
+    fn around_a_wait(&self, before: &[Op], after: &[Op]) -> Vec<Op> {
+        [before, &vec![call(&self.idle, &[]); 6], after].concat()
+    }
+}
+
+fn lines_of(cluster: &mut Cluster, ticket: Ticket) -> Vec<String> {
+    cluster.wait(ticket).result::<Report>().lines
+}
+
+fn count_refusals(lines: &[String]) -> usize {
+    lines.iter().filter(|it| it.contains("too little")).count()
+}
+
+/// Starts the second script at every moment of the first one's run, and judges the lines of both.
+#[track_caller]
+fn assert_always(scripts: fn(&Firms) -> [Vec<Op>; 2], is_serial: fn(&[String], &[String]) -> bool) {
+    for standing in [Standing::Quiet, Standing::Split, Standing::Shared] {
+        let mut were_refused = false;
+        for delay in (0..60).step_by(3) {
+            let (mut cluster, [root, ada, bob, idle]) = firms(4, [0, 1, 2, 3]);
+            match standing {
+                Standing::Quiet => {}
+                Standing::Split => make_scarce(&mut cluster, &ada, &root),
+                Standing::Shared => {
+                    let script = [vec![call(&ada, &[Apply(1)])], vec![call(&bob, &[]); 20]];
+                    cluster.begin_deal(&idle, &script.concat());
+                    cluster.run_for(6);
+                }
+            }
+            let firms = Firms { root, ada, bob, idle };
+            let [first, second] = scripts(&firms);
+            let first = cluster.begin_deal(&firms.root, &first);
+            cluster.run_for(delay);
+            let second = cluster.begin_deal(&firms.root, &second);
+            let [first, second] = [first, second].map(|it| lines_of(&mut cluster, it));
+            assert!(
+                is_serial(&first, &second),
+                "{standing:?}, after {delay}: {first:?} and {second:?}"
+            );
+            were_refused |= count_refusals(&first) > 0;
+        }
+        assert!(were_refused, "{standing:?}: the payment always came first");
+    }
+}
+
+fn has_not_seen_the_payment_if_refused(lines: &[String], _: &[String]) -> bool {
+    lines.contains(&"false".into()) == (count_refusals(lines) == 1)
+}
+
+#[test]
+fn one_that_has_seen_a_payment_is_not_then_refused_that_money() {
+    assert_always(
+        |it| {
+            let payment = vec![call(&it.ada, &[Apply(100)]), Book(1)];
+            [it.around_a_wait(&[IsBooked(1), Firms::take(&it.ada)], &[]), payment]
+        },
+        has_not_seen_the_payment_if_refused,
+    );
+}
+
+#[test]
+fn one_that_was_refused_does_not_then_see_the_payment_on_another_kernel() {
+    assert_always(
+        |it| {
+            let payment = vec![call(&it.ada, &[Apply(100)]), call(&it.bob, &[Book(1)])];
+            [it.around_a_wait(&[Firms::take(&it.ada)], &[call(&it.bob, &[IsBooked(1)])]), payment]
+        },
+        has_not_seen_the_payment_if_refused,
+    );
+}
+
+#[test]
+fn a_payment_that_came_too_late_sees_what_the_refused_one_has_written() {
+    assert_always(
+        |it| {
+            let payment = vec![call(&it.ada, &[Apply(100)]), IsBooked(1)];
+            [it.around_a_wait(&[Firms::take(&it.ada)], &[Book(1)]), payment]
+        },
+        |first, payment| (count_refusals(first) == 1) == (payment == ["true"]),
+    );
+}
+
+#[test]
+fn one_payment_to_two_firms_is_there_for_both_or_for_neither() {
+    assert_always(
+        |it| {
+            let payment = [&it.ada, &it.bob].map(|id| call(id, &[Apply(100)])).into();
+            [it.around_a_wait(&[Firms::take(&it.ada)], &[Firms::take(&it.bob)]), payment]
+        },
+        |first, _| count_refusals(first) != 1,
+    );
+}
+
+#[test]
+fn money_that_moves_between_two_firms_is_not_missed_at_both() {
+    assert_always(
+        |it| {
+            let [ada, bob] = [(&it.ada, -150), (&it.bob, -100)]
+                .map(|(id, cash)| Try(id.clone(), vec![Apply(cash)]));
+            [it.around_a_wait(&[ada], &[bob]), vec![transfer(&it.bob, &it.ada, 100, None)]]
+        },
+        |first, _| count_refusals(first) < 2,
+    );
+}
+
+#[test]
+fn a_refusal_at_a_quiet_firm_takes_no_longer_than_a_debit() {
+    let steps = [-50, -150].map(|cash| {
+        let (mut cluster, [root, ada]) = firms(2, [0, 1]);
+        cluster.drain();
+        let began = cluster.time;
+        cluster.deal(&root, &[IsBooked(1), Try(ada, vec![Apply(cash)]), Book(1)]);
+        cluster.time.0 - began.0
+    });
+    assert_eq!(steps[0], steps[1]);
+}
+
+#[test]
+fn a_refusal_that_leaves_nothing_keeps_no_payment_from_a_split_firm() {
+    let (mut cluster, [root, ada, idle]) = firms(3, [0, 1, 2]);
+    make_scarce(&mut cluster, &ada, &root);
+    let refused =
+        cluster.begin_deal(&root, &[vec![Firms::take(&ada)], vec![call(&idle, &[]); 10]].concat());
+    while cluster.fate(refused).is_open() {
+        let began = cluster.time;
+        cluster.deal(&ada, &[Apply(1)]);
+        assert!(cluster.time.0 - began.0 < 10, "the payment has waited");
+    }
+    assert_eq!(count_refusals(&lines_of(&mut cluster, refused)), 1);
+}
