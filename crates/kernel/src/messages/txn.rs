@@ -477,6 +477,7 @@ impl fmt::Display for TxnMessage<'_> {
 impl fmt::Display for Setback {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         out.write_str(match self {
+            Self::UnlockedRefusal => "it rests on a refusal that funds may have overtaken",
             Self::Wounded => "an older transaction needs its lock",
             Self::Diverged => "what it had read has changed",
             Self::AtBranch => "it must use the home of a split actor",
