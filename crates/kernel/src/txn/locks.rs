@@ -38,8 +38,10 @@ pub(crate) enum Item<'a> {
     Life,
     /// That its escrow stays where it is. A `destroy` and the closing of a branch need this alone.
     Escrow,
-    /// A part has a change to this asset. A recall of rights needs this alone, and a refusal asks who has it.
+    /// A part has a change to this asset. A recall of rights needs this alone, and so does a refusal that is to stay true.
     Asset(&'a str),
+    /// A part has been refused one of its assets. Whatever could bring funds, and locks no asset, needs this alone.
+    Refusals,
     /// A part has an event of this actor's. Whoever emits another asks who has it.
     Events,
 }
@@ -89,6 +91,7 @@ impl Lock {
             Item::Life => actor.wrapping_add(3),
             Item::Escrow => actor.wrapping_add(4),
             Item::Events => actor.wrapping_add(9),
+            Item::Refusals => actor.wrapping_add(12),
             Item::Map(map) => named(5, map.as_bytes()),
             Item::Row(map, key) => xxh3_64_with_seed(key, named(6, map.as_bytes())),
             Item::Timer(timer) => named(7, &timer.0.to_le_bytes()),

@@ -4,7 +4,7 @@ use deals_actors::Op::{self, *};
 use deals_actors::Report;
 
 use crate::cluster::{Cluster, Ticket};
-use crate::deals::{call, firms, make_scarce, transfer};
+use crate::deals::{call, firms, make_scarce, name, transfer};
 
 /// How the firm that is short stands.
 #[derive(Debug, Clone, Copy)]
@@ -146,11 +146,22 @@ fn a_refusal_at_a_quiet_firm_takes_no_longer_than_a_debit() {
 }
 
 #[test]
-fn a_refusal_that_leaves_nothing_keeps_no_payment_from_a_split_firm() {
+fn a_workflows_payment_waits_for_one_that_was_refused() {
     let (mut cluster, [root, ada, idle]) = firms(3, [0, 1, 2]);
-    make_scarce(&mut cluster, &ada, &root);
-    let refused =
-        cluster.begin_deal(&root, &[vec![Firms::take(&ada)], vec![call(&idle, &[]); 10]].concat());
+    let script = [vec![Firms::take(&ada)], vec![call(&idle, &[]); 10], vec![IsBooked(1)]];
+    let refused = cluster.begin_deal(&root, &script.concat());
+    cluster.run_for(9);
+    cluster.call(&name(&ada), "work", &vec![Apply(100), call(&root, &[Book(1)])]).bytes();
+    assert!(has_not_seen_the_payment_if_refused(&lines_of(&mut cluster, refused), &[]));
+}
+
+#[test]
+fn a_refusal_that_leaves_nothing_keeps_no_payment_from_an_asset_that_is_shared() {
+    let (mut cluster, [root, ada, idle]) = firms(3, [0, 1, 2]);
+    let trips = |count| vec![call(&idle, &[]); count];
+    cluster.begin_deal(&root, &[vec![call(&ada, &[Apply(1)])], trips(60)].concat());
+    cluster.run_for(6);
+    let refused = cluster.begin_deal(&root, &[vec![Try(ada.clone(), vec![Apply(-1000)])], trips(10)].concat());
     while cluster.fate(refused).is_open() {
         let began = cluster.time;
         cluster.deal(&ada, &[Apply(1)]);

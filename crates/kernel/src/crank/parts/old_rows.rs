@@ -21,7 +21,6 @@ use crate::parts::rows::{
     read_account, read_value,
 };
 use crate::parts::to_cbor;
-use crate::txn::locks::{Item, Mode};
 
 fn convert(map: &str, row: &[u8], home: Option<&Status>) -> Result<Option<Vec<u8>>, Fault> {
     Ok(Some(match map {
@@ -93,7 +92,7 @@ pub(crate) fn put(
 ) -> Result<(), Halt> {
     check_row(map, key)?;
     check_size("a stored value", row.unwrap_or_default(), crate::VALUE_BYTES_MAX)?;
-    writer.lock(Item::Escrow, Mode::Shared)?;
+    writer.crank.lock_any_asset(writer.name)?;
     let status = whole_status(writer)?;
     // These bytes are the guest's, so they must not stop the replica.
     let malformed = |_| Halt::violation(format!("a row of `{map}` is not the escrow's"));

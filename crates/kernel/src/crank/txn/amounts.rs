@@ -438,6 +438,9 @@ impl Writer<'_, '_> {
     }
 
     fn make_changes(&mut self, changes: &[Change<'_>], manner: Manner<'_>) -> Result<Tried, Halt> {
+        if self.crank.minds_locks() && parse_branch_id(self.actor.id).is_none() {
+            changes.iter().try_for_each(|it| self.lock(Item::Asset(it.0), Mode::Partial))?;
+        }
         let mut part = Part::new(self).expect("its program has an escrow");
         let action = if manner.leaves_hold { Action::Hold } else { Action::Apply };
         let tried = part.attempt(action, changes, manner);

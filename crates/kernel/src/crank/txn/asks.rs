@@ -243,6 +243,9 @@ impl Writer<'_, '_> {
                 _ => Ok(()),
             },
             Ask::Escrow(EscrowAsk::Transfer(..)) => Ok(()),
+            Ask::Escrow(_) if self.crank.work.scope.run.frame.role == Role::Alone => {
+                self.crank.lock_any_asset(self.name)
+            }
             Ask::Escrow(_) => self.lock(Item::Escrow, Mode::Shared),
             // It is a call, which has its own rule.
             Ask::Forward(_) if self.crank.work.scope.run.is_atomic => Ok(()),

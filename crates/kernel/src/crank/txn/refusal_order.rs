@@ -1,7 +1,7 @@
 //! A refusal is a read, and has its place in the serial order with the transaction's other reads.
 //!
-//! Usually it locks the escrow, so that no funds come until its transaction has ended. That costs no message. An actor that is split, or at which
-//! others are open, cannot stand still for each refusal, and gives it without the lock. The transaction then happens at that moment, if it can:
+//! Usually it locks the asset, so that no funds come until its transaction has ended. That costs no message. An asset at which
+//! others are open cannot stand still for each refusal, and gives it without the lock. The transaction then happens at that moment, if it can:
 //!
 //! - It must leave nothing, since those who come after that moment have not seen it.
 //! - It must have had all its locks and holds by then. So it makes another [pass](crate::txn::time::Pass), and is asked again.
@@ -13,7 +13,6 @@ use crate::crank::Crank;
 use crate::crank::writer::Writer;
 use crate::guest::Halt;
 use crate::messages::txn::Setback;
-use crate::parts::rows::Rows;
 use crate::txn::locks::{Item, Lock, Mode};
 use crate::txn::refusals::Unlocked;
 use crate::txn::scope::{Interrupt, Scope};
@@ -25,17 +24,15 @@ impl Writer<'_, '_> {
     /// Keeps the running home's refusal of this asset true until the transaction ends, if it can or must. Says whether it has.
     pub(super) fn lock_refusal(&mut self, asset: &str) -> Result<bool, Halt> {
         let (state, Scope { record, run, .. }) = (&*self.crank.state, &self.crank.work.scope);
-        // Without locks the run that commits is refused anew, and only the parts that are open at the asset can make that stale.
-        let item = if record.takes_locks { Item::Escrow } else { Item::Asset(asset) };
-        let (lock, locks) = (Lock::of(self.name, item), &state.txns.locks);
-        let is_alone = !locks.is_held_against(lock, Mode::Exclusive, record.id());
-        let is_whole =
-            Rows::new(&state.actors, self.name).status()?.is_none_or(|it| it.branches() == 0);
+        let (lock, locks) = (Lock::of(self.name, Item::Asset(asset)), &state.txns.locks);
+        // Without locks the run that commits is refused anew, and keeps nobody waiting.
+        let keeps_waiting = record.takes_locks && locks.has_claims_on(lock, 1);
         let takes_lock = run.thread.refusals.must_lock
             || record.locks.contains(&(lock, Mode::Exclusive))
-            || is_alone && (!record.takes_locks || is_whole && !locks.has_claims_on(lock, 1));
+            || !locks.is_held_against(lock, Mode::Exclusive, record.id()) && !keeps_waiting;
         if takes_lock {
-            self.lock(item, Mode::Exclusive)?;
+            self.lock(Item::Asset(asset), Mode::Exclusive)?;
+            self.lock(Item::Refusals, Mode::Shared)?;
         }
         Ok(takes_lock)
     }

@@ -46,12 +46,20 @@ impl Crank<'_> {
             _ if !self.minds_locks() => return Ok(()),
             escrow::Message::Recall { asset, .. } => Item::Asset(asset),
             escrow::Message::Close => Item::Escrow,
-            // Only a refusal locks a split actor's escrow. These bring no funds, and its transaction may be waiting for them.
-            escrow::Message::Return { .. } | escrow::Message::Absorb { .. } => return Ok(()),
-            _ => return self.lock(part, Item::Escrow, Mode::Shared),
+            // These bring no funds, and a transaction that was refused may be waiting for them.
+            escrow::Message::Return { .. } | escrow::Message::Absorb { .. } => {
+                return self.lock(part, Item::Escrow, Mode::Shared);
+            }
+            _ => return self.lock_any_asset(part),
         };
         self.work.scope.record.terms.began = LogicalTime(0);
         self.lock(part, item, Mode::Exclusive)
+    }
+
+    /// Precedes what may change any asset of an actor, and is no part of a transaction.
+    pub fn lock_any_asset(&mut self, part: &ActorName) -> Result<(), Halt> {
+        self.lock(part, Item::Escrow, Mode::Shared)?;
+        self.lock(part, Item::Refusals, Mode::Exclusive)
     }
 
     /// Rolls the run back if it has been interrupted, and says whether it has.
