@@ -18,6 +18,8 @@ use super::store::Store;
 
 /// A whole actor's changes are counted over this long.
 const HOT_WINDOW_MS: u64 = 500;
+/// With no more than so many in that time, it is calm.
+const CALM_CHANGES_MAX: u64 = 8;
 /// With half a second's worth of messages waiting, this many times fewer changes are enough. It may get no more turns.
 const BACKLOG_RATIO: u64 = 16;
 /// An actor of the usual rate is hot if its changes take this much fuel a second, which is about a fifth of a core.
@@ -37,6 +39,14 @@ const ACKS_PAUSE_MS: (u64, u64) = (1, 100);
 const TABLE_ASSETS_MAX: usize = 1 << 15;
 /// What all its copies together may have, and what one may. A part checks the whole of it for each asset that it looks up.
 const TABLE_BYTES_MAX: (u64, u64) = (8 << 20, 64 << 10);
+
+impl Status {
+    /// Whether the actor is whole, and changes so seldom that hardly any would meet a lock which is held for a round trip.
+    pub fn is_calm(&self, now_ms: u64) -> bool {
+        let is_over = now_ms.saturating_sub(self.since_ms) >= 2 * HOT_WINDOW_MS;
+        self.branches == 0 && (is_over || self.changes <= CALM_CHANGES_MAX)
+    }
+}
 
 /// The home's part in splitting and merging. Each method that changes the status ends by storing it.
 pub(crate) struct Lifecycle<'a, S> {

@@ -13,7 +13,7 @@ use crate::api::origin::Origin;
 use crate::api::rules::TICK_BITS;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Handover, Lane, Message};
-use crate::txn::refusals::Refusals;
+use crate::txn::refusals::{Locking, Refusals};
 use crate::{ActorId, KernelId, Time};
 
 /// Names a transaction by the vat in which it began. That vat's kernel is its root.
@@ -358,7 +358,7 @@ pub(crate) enum Setback {
     /// A part has passed a limit, perhaps only because its root had read a stale value.
     PartFailed(Failure),
     /// It rests on a refusal that [needed a lock](crate::crank::txn::refusal_order).
-    UnlockedRefusal,
+    UnlockedRefusal(Locking),
 }
 
 impl Setback {
@@ -477,7 +477,7 @@ impl fmt::Display for TxnMessage<'_> {
 impl fmt::Display for Setback {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         out.write_str(match self {
-            Self::UnlockedRefusal => "it rests on a refusal that funds may have overtaken",
+            Self::UnlockedRefusal(_) => "it rests on a refusal that funds may have overtaken",
             Self::Wounded => "an older transaction needs its lock",
             Self::Diverged => "what it had read has changed",
             Self::AtBranch => "it must use the home of a split actor",

@@ -14,6 +14,7 @@ use crate::messages::txn::{Deadline, LogicalTime, Need, Terms, TxnId};
 use crate::txn::holds::Holds;
 use crate::txn::locks::{Age, Claimant, Lock, Mode};
 use crate::txn::prepared::Prepared;
+use crate::txn::refusals::Locking;
 use crate::txn::tape::Tape;
 use crate::{BatchIndex, DeliveryId, Fault, KernelId, KeyDigest, Time};
 
@@ -34,9 +35,9 @@ pub(crate) struct Record {
     /// How many of its attempts have let go of a kernel that was silent.
     #[serde(deserialize_with = "format_7::added")]
     pub silences: u8,
-    /// At the root: whether each refusal [must take its lock](crate::crank::txn::refusal_order).
+    /// At the root: which refusals [take their locks](crate::crank::txn::refusal_order).
     #[serde(deserialize_with = "format_7::added")]
-    pub locks_refusals: bool,
+    pub locking: Locking,
 
     // The rest is of the present attempt.
     pub tape: Tape,
@@ -166,7 +167,7 @@ impl Record {
         self.end_attempt();
         self.locks.clear();
         self.holds.clear();
-        (self.terms, self.root, self.wait, self.silences, self.locks_refusals) = Default::default();
+        (self.terms, self.root, self.wait, self.silences, self.locking) = Default::default();
         (self.check_at, self.last_crank, self.takes_locks) = (None, None, false);
     }
 
@@ -185,7 +186,7 @@ impl Record {
             last_crank: _,
             takes_locks: _,
             silences: _,
-            locks_refusals: _,
+            locking: _,
             locks: _,
             holds: _,
             tape,

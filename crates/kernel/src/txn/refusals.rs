@@ -6,12 +6,23 @@ use serde::{Deserialize, Serialize};
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Refusals {
     pub unlocked: Unlocked,
-    /// Whether an earlier attempt has found that each must take its lock.
-    pub must_lock: bool,
+    pub locking: Locking,
     /// How many passes of this attempt have come before.
     pub pass: u8,
     /// Whether this pass, if it is not the first, has taken a lock or a hold that the earlier ones had not.
     pub has_grown: bool,
+}
+
+/// Which refusals lock their assets. An attempt that has needed more is followed by one that takes more.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub(crate) enum Locking {
+    /// Those of a calm actor, if nobody else is open at the asset.
+    #[default]
+    WhereCalm,
+    /// Those of any actor, on the same condition.
+    WhereAlone,
+    /// All, and they wait for that.
+    Always,
 }
 
 /// The refusals of one pass that have taken no lock. A rerun meets the same ones again, so each has a name.

@@ -161,7 +161,8 @@ fn a_refusal_that_leaves_nothing_keeps_no_payment_from_an_asset_that_is_shared()
     let trips = |count| vec![call(&idle, &[]); count];
     cluster.begin_deal(&root, &[vec![call(&ada, &[Apply(1)])], trips(60)].concat());
     cluster.run_for(6);
-    let refused = cluster.begin_deal(&root, &[vec![Try(ada.clone(), vec![Apply(-1000)])], trips(10)].concat());
+    let refused = cluster
+        .begin_deal(&root, &[vec![Try(ada.clone(), vec![Apply(-1000)])], trips(10)].concat());
     while cluster.fate(refused).is_open() {
         let began = cluster.time;
         cluster.deal(&ada, &[Apply(1)]);

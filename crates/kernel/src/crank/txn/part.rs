@@ -9,6 +9,7 @@ use crate::guest::Halt;
 use crate::messages::txn::{Commit, Setback, TxnMessage};
 use crate::state::State;
 use crate::txn::record::{Record, Wait};
+use crate::txn::refusals::Locking;
 use crate::txn::scope::Interrupt;
 
 impl State {
@@ -99,7 +100,7 @@ impl Crank<'_> {
         let id = self.work.scope.take_record().terms.id;
         let why = match why {
             Setback::Failed(_) if !self.work.scope.run.thread.refusals.are_all_locked() => {
-                Setback::UnlockedRefusal
+                Setback::UnlockedRefusal(Locking::Always)
             }
             Setback::Failed(failure) => Setback::PartFailed(failure),
             why => why,

@@ -1,20 +1,21 @@
 //! A refusal is a read, and has its place in the serial order with the transaction's other reads.
 //!
-//! Usually it locks the asset, so that no funds come until its transaction has ended. That costs no message. An asset at which
-//! others are open cannot stand still for each refusal, and gives it without the lock. The transaction then happens at that moment, if it can:
+//! Usually it locks the asset, so that no funds come until its transaction has ended. That costs no message. A busy
+//! actor cannot stand still for each refusal, and gives it without the lock. The transaction then happens at that moment, if it can:
 //!
 //! - It must leave nothing, since those who come after that moment have not seen it.
 //! - It must have had all its locks and holds by then. So it makes another [pass](crate::txn::time::Pass), and is asked again.
 //! - It must have no second such refusal, since that has a moment of its own.
 //!
-//! Otherwise it starts again, and each refusal waits for its lock.
+//! Otherwise it starts again, and [locks more](Locking).
 
 use crate::crank::Crank;
 use crate::crank::writer::Writer;
 use crate::guest::Halt;
 use crate::messages::txn::Setback;
+use crate::parts::rows::Rows;
 use crate::txn::locks::{Item, Lock, Mode};
-use crate::txn::refusals::Unlocked;
+use crate::txn::refusals::{Locking, Unlocked};
 use crate::txn::scope::{Interrupt, Scope};
 
 /// Each further pass has taken another path, since funds have come and gone.
@@ -25,11 +26,19 @@ impl Writer<'_, '_> {
     pub(super) fn lock_refusal(&mut self, asset: &str) -> Result<bool, Halt> {
         let (state, Scope { record, run, .. }) = (&*self.crank.state, &self.crank.work.scope);
         let (lock, locks) = (Lock::of(self.name, Item::Asset(asset)), &state.txns.locks);
-        // Without locks the run that commits is refused anew, and keeps nobody waiting.
-        let keeps_waiting = record.takes_locks && locks.has_claims_on(lock, 1);
-        let takes_lock = run.thread.refusals.must_lock
-            || record.locks.contains(&(lock, Mode::Exclusive))
-            || !locks.is_held_against(lock, Mode::Exclusive, record.id()) && !keeps_waiting;
+        let is_alone = !locks.is_held_against(lock, Mode::Exclusive, record.id());
+        let takes_lock = match run.thread.refusals.locking {
+            Locking::Always => true,
+            _ if record.locks.contains(&(lock, Mode::Exclusive)) => true,
+            // The run that commits is refused anew, so nobody waits for it.
+            _ if !record.takes_locks => is_alone,
+            _ if !is_alone || locks.has_claims_on(lock, 1) => false,
+            Locking::WhereAlone => true,
+            Locking::WhereCalm => {
+                let status = Rows::new(&state.actors, self.name).status()?;
+                status.is_none_or(|it| it.is_calm(state.head.time.0))
+            }
+        };
         if takes_lock {
             self.lock(Item::Asset(asset), Mode::Exclusive)?;
             self.lock(Item::Refusals, Mode::Shared)?;
@@ -49,7 +58,7 @@ impl Crank<'_> {
     #[inline]
     pub(super) fn asks_again_if_refused(&self) -> bool {
         let Scope { record, run, .. } = &self.work.scope;
-        run.thread.refusals.must_lock
+        run.thread.refusals.locking == Locking::Always
             || run.thread.refusals.pass == 0 && record.terms.id.attempt == 0
     }
 
@@ -86,11 +95,11 @@ impl Crank<'_> {
         let leaves_nothing =
             has_failed || run.has_rolled_back || !parts_have_changes && !self.has_changes();
         let had_all = refusals.pass > 0 && !refusals.has_grown && !record.has_grown;
-        if !leaves_nothing
-            || refusals.unlocked == Unlocked::Several
-            || !had_all && refusals.pass >= PASSES_MAX
-        {
-            self.set_back(Setback::UnlockedRefusal);
+        let has_several = refusals.unlocked == Unlocked::Several;
+        if leaves_nothing && has_several && refusals.locking == Locking::WhereCalm {
+            self.set_back(Setback::UnlockedRefusal(Locking::WhereAlone));
+        } else if !leaves_nothing || has_several || !had_all && refusals.pass >= PASSES_MAX {
+            self.set_back(Setback::UnlockedRefusal(Locking::Always));
         } else if !record.takes_locks {
             self.begin_locking();
         } else if !had_all {

@@ -23,6 +23,7 @@ use crate::tasks::task::Task;
 use crate::tasks::undo::Status;
 use crate::txn::holds::Sums;
 use crate::txn::record::{Root, Wait};
+use crate::txn::refusals::Locking;
 use crate::txn::scope::{Interrupt, Role};
 use crate::{Attempt, Code, Fault, Problem, Time};
 
@@ -352,7 +353,7 @@ impl Crank<'_> {
                 if root.doom.is_some() => {}
             Setback::Wounded | Setback::Overloaded(_) => {}
             Setback::Diverged | Setback::PartFailed(_) => record.takes_locks = true,
-            Setback::UnlockedRefusal => record.locks_refusals = true,
+            Setback::UnlockedRefusal(locking) => record.locking = record.locking.max(locking),
             Setback::AtBranch => lessons.avoids_branches = true,
             Setback::NotALeaf => lessons.calls_in_turn = true,
             Setback::YoungerAhead(lane) => {
@@ -495,7 +496,7 @@ impl Crank<'_> {
             scope.run.interrupt.take_if(|it| matches!(it, Interrupt::Setback(Setback::Failed(_))))
         {
             if !scope.run.thread.refusals.are_all_locked() {
-                scope.interrupt(Interrupt::Setback(Setback::UnlockedRefusal));
+                scope.interrupt(Interrupt::Setback(Setback::UnlockedRefusal(Locking::Always)));
             }
             return Err(failure);
         } else if scope.is_interrupted() {

@@ -99,7 +99,7 @@ impl Crank<'_> {
         if let Some(pass) = record.tape.pass() {
             (run.thread, run.cursor) = (pass.thread(), 1);
         }
-        run.thread.refusals.must_lock = record.locks_refusals;
+        run.thread.refusals.locking = record.locking;
     }
 
     /// At a part that is called: takes the time of its caller, and forgets its tape if all of that is dropped, as it is in a new pass.
