@@ -13,6 +13,7 @@ use crate::api::origin::Origin;
 use crate::api::rules::TICK_BITS;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Handover, Lane, Message};
+use crate::txn::names::{EventNames, Names};
 use crate::txn::refusals::{Locking, Refusals};
 use crate::{ActorId, KernelId, Time};
 
@@ -107,6 +108,16 @@ pub(crate) struct Lessons {
     pub in_line_since: Option<Time>,
 }
 
+impl Lessons {
+    /// The time of a last entry among the deadlines that only names the wait which the attempt [checks](crate::txn::extensions).
+    pub const CHECKED: Time = Time(0);
+
+    #[inline]
+    pub fn checked_wait(&self) -> Option<u32> {
+        self.deadlines.last().filter(|it| it.at == Self::CHECKED).map(Deadline::name)
+    }
+}
+
 /// When a wait for funds ends.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Deadline {
@@ -123,6 +134,11 @@ pub(crate) struct Deadline {
 impl Deadline {
     pub fn new(wait: u64, at: Time, party: ActorId) -> Self {
         Self { wait, at, party, lacks: None, last_try_ends: None }
+    }
+
+    /// What its wait is known by, whatever the amounts are.
+    pub fn name(&self) -> u32 {
+        self.wait as u32
     }
 
     /// When to stop waiting. An attempt may still commit at the deadline itself, but funds must have come before it.
@@ -152,6 +168,7 @@ pub(crate) struct Thread {
     pub silences: u8,
     /// The most that a method has asked for which one with no mark has forwarded to. It counts if it is more than the terms give.
     pub fuel_factor: u8,
+    pub events: EventNames,
     /// Whether a part other than the root has changed anything, even in a call that is dropped.
     pub has_changes: bool,
     pub refusals: Refusals,
@@ -173,6 +190,7 @@ impl Thread {
         self.fuel = self.fuel.saturating_add(other.fuel.saturating_sub(fuel_before));
         self.fuel_factor = self.fuel_factor.max(other.fuel_factor);
         self.has_sent |= other.has_sent;
+        self.events.add(other.events);
         self.has_changes |= other.has_changes;
         self.refusals.merge(other.refusals);
         self.is_at_branch |= other.is_at_branch;
@@ -357,6 +375,10 @@ pub(crate) enum Setback {
     Overloaded(VatId),
     /// A part has passed a limit, perhaps only because its root had read a stale value.
     PartFailed(Failure),
+    /// It was [a check](crate::txn::extensions), and has asked for this deadline, unless it has not come to that wait.
+    Checked(Option<Time>),
+    /// It destroys these actors, and other kernels have [events](crate::crank::txn::events) for them.
+    Destroys(Names),
     /// It rests on a refusal that [needed a lock](crate::crank::txn::refusal_order).
     UnlockedRefusal(Locking),
 }
@@ -365,6 +387,15 @@ impl Setback {
     /// Whether its root then waits to be woken, which may take long.
     pub fn puts_to_sleep(&self) -> bool {
         matches!(self, Self::Stuck(..) | Self::Behind(..) | Self::Short(..) | Self::StandsStill(_))
+    }
+
+    /// The deadline that its root is to keep.
+    pub fn deadline(&self) -> Option<&Deadline> {
+        match self {
+            Self::Short(_, deadline) | Self::Late(deadline) => Some(deadline),
+            Self::Stuck(_, it) | Self::Behind(.., it) | Self::StandsStill(it) => it.as_deref(),
+            _ => None,
+        }
     }
 
     /// Whether a root that a request has moved to leaves this to the request's own kernel.
@@ -494,6 +525,8 @@ impl fmt::Display for Setback {
             Self::Late(_) => "its deadline has passed",
             Self::Failed(failure) | Self::PartFailed(failure) => &failure.message,
             Self::StandsStill(_) => "it may be cancelled",
+            Self::Checked(_) => "it has checked whether its deadline was extended",
+            Self::Destroys(_) => "it destroys the recipient of one of its events",
         })
     }
 }

@@ -53,7 +53,8 @@ const HAS_SENT: u8 = 2;
 const IS_AT_BRANCH: u8 = 4;
 const HAS_BRANCHES: u8 = 8;
 const HAS_LOCKED: u8 = 16;
-const HAS_CHANGES: u8 = 32;
+const HAS_EVENTS: u8 = 32;
+const HAS_CHANGES: u8 = 64;
 /// In place of the flag that says whether calls are side by side: they are from the transaction's own vat.
 const ARE_ROOTS: u8 = 2;
 
@@ -266,7 +267,7 @@ pub(crate) fn write_replies<'a>(
 pub(crate) fn first_callee(bytes: &[u8]) -> Option<Address<'_>> {
     let rest = &mut Reader(bytes.strip_prefix(&[CALLS])?);
     rest.skip(8, 2)?;
-    let [flags, _] = rest.fixed().filter(|[flags, _]| flags & HAS_RARE == 0)?;
+    let [flags, _] = rest.fixed().filter(|[flags, _]| flags & (HAS_RARE | HAS_EVENTS) == 0)?;
     rest.skip(0, 2)?;
     let visited = rest.value()?;
     rest.skip(0, visited)?;
@@ -413,6 +414,7 @@ fn write_thread(bytes: &mut Vec<u8>, (kind, id): (u8, AttemptId), thread: &Threa
         locked_at,
         silences,
         fuel_factor,
+        events,
         has_changes,
         refusals,
     } = thread;
@@ -426,7 +428,8 @@ fn write_thread(bytes: &mut Vec<u8>, (kind, id): (u8, AttemptId), thread: &Threa
         | flag(IS_AT_BRANCH, *is_at_branch)
         | flag(HAS_CHANGES, *has_changes)
         | flag(HAS_BRANCHES, *branches != 0)
-        | flag(HAS_LOCKED, *locked_at != Time::default());
+        | flag(HAS_LOCKED, *locked_at != Time::default())
+        | flag(HAS_EVENTS, *events != Default::default());
     let room = ATTEMPT_BYTES_MAX + 10 + TIME_BYTES_MAX + (3 + visited.len()) * NUMBER_BYTES_MAX;
     write_within(bytes, room, |pen| {
         let pen = write_attempt(pen, kind, id).raw(&[flags, *time_readers as u8]);
@@ -437,6 +440,9 @@ fn write_thread(bytes: &mut Vec<u8>, (kind, id): (u8, AttemptId), thread: &Threa
     });
     if has_rare {
         append(bytes, &(dropped, waits, deadline, silences, fuel_factor, refusals));
+    }
+    if flags & HAS_EVENTS != 0 {
+        append(bytes, events);
     }
 }
 
@@ -463,6 +469,9 @@ fn read_thread(rest: &mut Reader<'_>) -> Option<Thread> {
         (path.dropped, path.waits, *deadline, *silences, *fuel_factor, *refusals) = rest.value()?;
         (*fuel_factor <= crank_abi::FUEL_FACTOR_MAX && *silences <= SILENCES_MAX).then_some(())?;
     }
+    if has(HAS_EVENTS) {
+        thread.events = rest.value()?;
+    }
     Some(thread)
 }
 
@@ -472,6 +481,7 @@ mod tests {
 
     use super::*;
     use crate::messages::txn::{Dropped, Path, Returned};
+    use crate::txn::names::{EventNames, Names};
     use crate::txn::refusals::Refusals;
 
     #[test]
@@ -504,6 +514,7 @@ mod tests {
                 locked_at: Time(1 << 41),
                 silences: if is_rare { SILENCES_MAX } else { 0 },
                 fuel_factor: if is_rare { 64 } else { 0 },
+                events: EventNames { ended: Names::of(to), ..EventNames::default() },
                 has_changes: true,
                 refusals: Refusals { pass: is_rare.into(), ..Refusals::default() },
             };
