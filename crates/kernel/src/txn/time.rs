@@ -32,6 +32,8 @@ pub(crate) struct Pass {
     is_at_branch: bool,
     /// How many have come before.
     number: u8,
+    /// A hash of how the last of them has ended, if this one is for a refusal.
+    pub ending: Option<u64>,
     /// By how much its time is ahead of its start.
     lead_ms: u64,
     /// When that time will have come, by the root's clock. It must not end before.
@@ -78,7 +80,7 @@ impl Pass {
         });
         let (visited, not_before) = (visited[..].into(), Time(now.0.saturating_add(lead_ms)));
         let number = last.map_or(1, |it| it.number.saturating_add(1));
-        Self { path, visited, is_at_branch, number, lead_ms, not_before }
+        Self { path, visited, is_at_branch, number, ending: None, lead_ms, not_before }
     }
 
     pub fn lead_ms(&self) -> u64 {

@@ -757,7 +757,8 @@ impl Crank<'_> {
         run.is_leaf = false;
         run.served.truncate(savepoint.served);
         run.served.push((number, savepoint));
-        run.thread.has_changes |= has_changes;
+        // Only the first handler of a request that has moved rolls back here, and with it all else.
+        run.thread.has_changes = (run.thread.has_changes || has_changes) && !run.has_rolled_back;
         run.thread.has_sent |= may_wake || effects.messages.len() + effects.alarms.len() > 0;
 
         let results = |bytes: &mut Vec<u8>| {

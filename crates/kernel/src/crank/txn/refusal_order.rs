@@ -5,9 +5,13 @@
 //!
 //! - It must leave nothing, since those who come after that moment have not seen it.
 //! - It must have had all its locks and holds by then. So it makes another [pass](crate::txn::time::Pass), and is asked again.
+//!   A root without locks takes them only if the two passes end differently, since all who write its actor would wait.
 //! - It must have no second such refusal, since that has a moment of its own.
 //!
 //! Otherwise it starts again, and [locks more](Locking).
+
+use crank_abi::Failure;
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::crank::Crank;
 use crate::crank::writer::Writer;
@@ -76,15 +80,15 @@ impl Crank<'_> {
 
     /// Interrupts a root that is about to end, unless its refusals are true at one moment with all else that it has read.
     #[inline]
-    pub(super) fn check_refusals(&mut self, has_failed: bool) {
+    pub(super) fn check_refusals(&mut self, failure: Option<&Failure>) {
         let scope = &self.work.scope;
         if !scope.run.thread.refusals.are_all_locked() && !scope.is_interrupted() {
-            self.check_unlocked_refusals(has_failed);
+            self.check_unlocked_refusals(failure);
         }
     }
 
     #[cold]
-    fn check_unlocked_refusals(&mut self, has_failed: bool) {
+    fn check_unlocked_refusals(&mut self, failure: Option<&Failure>) {
         let Scope { record, run, .. } = &self.work.scope;
         if !run.is_atomic || !self.orders_refusals() {
             return;
@@ -93,18 +97,20 @@ impl Crank<'_> {
         let parts_have_changes =
             thread.has_changes && !thread.path.dropped.are_all(thread.path.calls);
         let leaves_nothing =
-            has_failed || run.has_rolled_back || !parts_have_changes && !self.has_changes();
+            failure.is_some() || run.has_rolled_back || !parts_have_changes && !self.has_changes();
+        let ending = xxh3_64(failure.map_or(&self.work.effects.answer, |it| it.message.as_bytes()));
         let had_all = refusals.pass > 0 && !refusals.has_grown && !record.has_grown;
-        let has_several = refusals.unlocked == Unlocked::Several;
+        let is_steady = record.takes_locks || record.tape.pass().is_some_and(|it| it.ending == Some(ending));
+        let has_several = refusals.unlocked == Unlocked::Several && std::env::var("SEV").is_err();
         if leaves_nothing && has_several && refusals.locking == Locking::WhereCalm {
             self.set_back(Setback::UnlockedRefusal(Locking::WhereAlone));
         } else if !leaves_nothing || has_several || !had_all && refusals.pass >= PASSES_MAX {
             self.set_back(Setback::UnlockedRefusal(Locking::Always));
-        } else if !record.takes_locks {
-            self.begin_locking();
         } else if !had_all {
-            self.prepare_pass(record.terms.now);
+            self.prepare_pass(record.terms.now, Some(ending));
             self.interrupt(Interrupt::Again);
+        } else if !is_steady {
+            self.begin_locking();
         }
     }
 }

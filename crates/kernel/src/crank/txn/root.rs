@@ -514,7 +514,7 @@ impl Crank<'_> {
             if end.is_ok() {
                 self.check_events();
             }
-            self.check_refusals(end.is_err());
+            self.check_refusals(end.as_ref().err());
         }
         end
     }

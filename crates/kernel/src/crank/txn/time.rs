@@ -163,18 +163,19 @@ impl Crank<'_> {
         } else if !record.takes_locks {
             self.take_locks_from_now();
         } else {
-            self.prepare_pass(least);
+            self.prepare_pass(least, None);
             *tried = Catching::Nothing;
         }
     }
 
     /// Drops all that a root has done, and keeps its locks. Its next run has a time of at least this.
     #[cold]
-    pub(super) fn prepare_pass(&mut self, least: Time) {
+    pub(super) fn prepare_pass(&mut self, least: Time, ending: Option<u64>) {
         let (Scope { record, run, .. }, now) = (&mut self.work.scope, self.state.head.time);
         let early_ms = least.0 - record.terms.now.0;
-        let pass = Pass::after(std::mem::take(&mut run.thread), record.tape.pass(), early_ms, now);
+        let mut pass = Pass::after(std::mem::take(&mut run.thread), record.tape.pass(), early_ms, now);
         record.terms.now = Time(least.max(now).0.saturating_add(pass.lead_ms()));
+        pass.ending = ending;
         record.end_pass();
         record.tape.push(Entry::Pass(Box::new(pass)));
         record.has_served = false;
