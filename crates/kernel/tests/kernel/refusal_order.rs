@@ -46,7 +46,7 @@ fn count_refusals(lines: &[String]) -> usize {
 fn assert_always(scripts: fn(&Firms) -> [Vec<Op>; 2], is_serial: fn(&[String], &[String]) -> bool) {
     for standing in [Standing::Quiet, Standing::Split, Standing::Shared] {
         let mut were_refused = false;
-        for delay in (0..60).step_by(3) {
+        for delay in (0..100).step_by(5) {
             let (mut cluster, [root, ada, bob, idle]) = firms(4, [0, 1, 2, 3]);
             match standing {
                 Standing::Quiet => {}

@@ -101,12 +101,15 @@ impl Crank<'_> {
         let ending = xxh3_64(failure.map_or(&self.work.effects.answer, |it| it.message.as_bytes()));
         let had_all = refusals.pass > 0 && !refusals.has_grown && !record.has_grown;
         let is_steady = record.takes_locks || record.tape.pass().is_some_and(|it| it.ending == Some(ending));
-        let has_several = refusals.unlocked == Unlocked::Several && std::env::var("SEV").is_err();
-        if leaves_nothing && has_several && refusals.locking == Locking::WhereCalm {
-            self.set_back(Setback::UnlockedRefusal(Locking::WhereAlone));
-        } else if !leaves_nothing || has_several || !had_all && refusals.pass >= PASSES_MAX {
-            self.set_back(Setback::UnlockedRefusal(Locking::Always));
-        } else if !had_all {
+        let has_several = refusals.unlocked == Unlocked::Several;
+        let may_end = had_all && !has_several;
+        let n: u8 = std::env::var("SEV").map_or(1, |it| it.parse().unwrap());
+        let gives_up = refusals.pass >= if has_several { n } else { PASSES_MAX };
+        if !leaves_nothing || !may_end && gives_up {
+            let is_enough = leaves_nothing && refusals.locking == Locking::WhereCalm;
+            let locking = if is_enough { Locking::WhereAlone } else { Locking::Always };
+            self.set_back(Setback::UnlockedRefusal(locking));
+        } else if !may_end {
             self.prepare_pass(record.terms.now, Some(ending));
             self.interrupt(Interrupt::Again);
         } else if !is_steady {
