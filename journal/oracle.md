@@ -12,7 +12,7 @@ inside a trade. The protocol's first model was a Python program, without split a
 | Where the order comes from | A search, which tries the order of the roots' decisions first | Trusting that order: it is the protocol's own claim, and reads have no place in it. A graph of versions, as in Elle: escrows, ranges and branching programs do not fit it |
 | What a program is | Text, whose steps write their own paths | A recursive argument type: a shrunk failure would not be readable, nor its replay editable |
 | The model check | The real kernels, with each state named by its inputs | A model in `stateright`: it would have been a second protocol to keep true. States are not merged by content, since hashes and batch numbers differ, yet the largest case has only 22,658 |
-| Refusals | Taken from the real run, and then bounded | Demanding truth at the commit, which rule 8 does not promise |
+| Refusals | Taken from the real run, and then bounded | Demanding truth at the commit, which rule 8 did not promise then. [It does now](bugs/refusal-older-than-the-reads-before-it.md) |
 
 ## What it found in the first version of the protocol
 

@@ -21,7 +21,7 @@ At a busy firm nearly all debits commit, so a refusal stands after about a round
 ## What is left
 
 - The debits that make a refusal stand may include newer ones, which a credit has paid for.
-- A transaction that catches a refusal and goes on may see the effects of one that has brought funds since. To prevent that, a refusal would have to lock credits out.
+- A transaction that caught a refusal and went on could see the effects of one that had brought funds since. [That is mended](refusals-are-reads.md).
 
 ## Cost
 

@@ -1,8 +1,8 @@
-# A transaction sees a payment, and is then refused that money
+# A transaction saw a payment, and was then refused that money
 
-**Open.** Found by an independent check. Format 7 has it too, for split and whole actors. No amount is lost or made.
+Found by an independent check. Format 7 has it too, for split and whole actors. No amount was lost or made.
 
-- **How it shows.** A transaction reads a field, is refused a debit on another kernel, and goes on. Meanwhile another credits that actor and writes the field. The first commits with the new field and the old refusal.
-- **Cause.** A root without locks runs again on the present state, but takes the refusal from its tape, or from a reservation's `Answer::Short`. Nothing keeps a credit from an asset that has been refused.
-- **What stands in the way.** A reply does not say that it rests on a refusal, and a root does not know whether its reads have changed. It would need both, to start again only then. To take locks after every refusal would double the round trips of each refused trade.
-- **The test.** `kernel/true_endings::one_that_has_seen_a_payment_is_not_then_refused_that_money` is expected to fail. It breaks rule 8 of [the guide](../../docs/guide/transactions.md#the-rules).
+- **How it showed.** A transaction read a field, was refused a debit on another kernel, and went on. Meanwhile another credited that actor and wrote the field. The first committed with the new field and the old refusal.
+- **Cause.** Nothing kept a credit from an asset that had been refused. So later reads, writes and other refusals could all contradict it.
+- **Fix.** A refusal locks its asset, or its transaction leaves nothing and happens at that moment. [The design](../refusals-are-reads.md) has the costs, and [two narrow cases that remain](../refusals-are-reads.md#what-is-left).
+- **Tests.** `kernel/refusal_order` has six forms, and the oracle now demands that a refusal is true at its place in the order.
