@@ -38,8 +38,10 @@ pub(crate) enum Item<'a> {
     Life,
     /// That its escrow stays where it is. A `destroy` and the closing of a branch need this alone.
     Escrow,
-    /// A part has a change to this asset. A recall of rights needs this alone, and so does a refusal that is to stay true.
+    /// A part has a change to this asset. A recall of rights needs this alone, and a refusal asks who has it.
     Asset(&'a str),
+    /// A part adds to this asset, or has its rights lent. Refusals that are to stay true share this.
+    Credits(&'a str),
     /// A part has been refused one of its assets. Whatever could bring funds, and locks no asset, needs this alone.
     Refusals,
     /// A part has an event of this actor's. Whoever emits another asks who has it.
@@ -96,6 +98,7 @@ impl Lock {
             Item::Row(map, key) => xxh3_64_with_seed(key, named(6, map.as_bytes())),
             Item::Timer(timer) => named(7, &timer.0.to_le_bytes()),
             Item::Asset(asset) => named(8, asset.as_bytes()),
+            Item::Credits(asset) => named(13, asset.as_bytes()),
         };
         match item {
             Item::Fields | Item::Row(..) | Item::Map(_) | Item::State => Self(hash | Self::OF_DATA),

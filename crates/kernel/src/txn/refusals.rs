@@ -16,11 +16,11 @@ pub(crate) struct Refusals {
 /// Which refusals lock their assets. An attempt that has needed more is followed by one that takes more.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub(crate) enum Locking {
-    /// Those of a calm actor, if nobody else is open at the asset.
+    /// Those of a calm actor, if they need not wait for that.
     #[default]
     WhereCalm,
     /// Those of any actor, on the same condition.
-    WhereAlone,
+    WhereFree,
     /// All, and they wait for that.
     Always,
 }

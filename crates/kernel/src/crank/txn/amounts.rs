@@ -376,7 +376,10 @@ impl Writer<'_, '_> {
         // One with a deadline is refused for how things stood then, which nothing can change.
         let is_read =
             manner.lines == Lines::Passes && !manner.is_workflows && self.crank.orders_refusals();
-        self.crank.work.scope.run.refuses_at_once = is_read && self.crank.asks_again_if_refused();
+        if !is_branch && self.crank.minds_locks() {
+            self.lock_credits(changes, manner.wants.is_some())?;
+            self.crank.work.scope.run.refuses_at_once = is_read && self.tries_again_if_refused(changes);
+        }
         let tried = match self.holds_amounts() {
             true => self.hold_changes(changes, manner),
             false => self.make_changes(changes, manner),
@@ -387,9 +390,8 @@ impl Writer<'_, '_> {
         let pin = match &tried {
             Tried::Ruled(Ruling::Refused(refusal, need)) => {
                 self.check_own_branches(self.branch_bit(), manner)?;
-                let (Refusal::Short(asset) | Refusal::Overflow(asset)) = refusal;
                 let mut pin: fn(_) -> _ = Pin::Refused;
-                if is_read && !is_branch && !self.lock_refusal(asset)? {
+                if is_read && !is_branch && !self.lock_refusal(refusal)? {
                     self.crank.note_unlocked_refusal(ask);
                     pin = Pin::RefusedWithoutLock;
                 }
@@ -444,9 +446,6 @@ impl Writer<'_, '_> {
     }
 
     fn make_changes(&mut self, changes: &[Change<'_>], manner: Manner<'_>) -> Result<Tried, Halt> {
-        if self.crank.minds_locks() && parse_branch_id(self.actor.id).is_none() {
-            changes.iter().try_for_each(|it| self.lock(Item::Asset(it.0), Mode::Partial))?;
-        }
         let mut part = Part::new(self).expect("its program has an escrow");
         let action = if manner.leaves_hold { Action::Hold } else { Action::Apply };
         let tried = part.attempt(action, changes, manner);
