@@ -136,14 +136,14 @@ impl Crank<'_> {
         let ending = xxh3_64(failure.map_or(&self.work.effects.answer, |it| it.message.as_bytes()));
         let had_all = refusals.pass > 0 && !refusals.has_grown && !record.has_grown;
         let is_steady = record.takes_locks || record.tape.pass().is_some_and(|it| it.ending == Some(ending));
-        let has_several = refusals.unlocked == Unlocked::Several && std::env::var("SEV").as_deref() != Ok("9");
-        let may_end = had_all && !has_several;
-        let n: u8 = std::env::var("SEV").map_or(1, |it| it.parse().unwrap());
-        let gives_up = refusals.pass >= if has_several { n } else { PASSES_MAX };
-        if !leaves_nothing || !may_end && gives_up {
-            let is_enough = leaves_nothing && refusals.locking == Locking::WhereCalm;
-            let locking = if is_enough { Locking::WhereFree } else { Locking::Always };
-            self.set_back(Setback::UnlockedRefusal(locking));
+        let n: u8 = std::env::var("SEV").map_or(2, |it| it.parse().unwrap());
+        let has_several = refusals.unlocked == Unlocked::Several;
+        let calm = refusals.locking == Locking::WhereCalm;
+        let may_end = had_all && (!has_several || match n { 2 => !calm, 3 => refusals.pass >= 2, 6 => !calm && refusals.pass >= 2, 9 => true, _ => false });
+        if leaves_nothing && has_several && calm && n != 3 && n != 9 && (refusals.pass > 0 || n == 7) {
+            self.set_back(Setback::UnlockedRefusal(Locking::WhereFree));
+        } else if !leaves_nothing || !may_end && refusals.pass >= if n == 5 || n == 7 { 16 } else { PASSES_MAX } {
+            self.set_back(Setback::UnlockedRefusal(Locking::Always));
         } else if !may_end {
             self.prepare_pass(record.terms.now, Some(ending));
             self.interrupt(Interrupt::Again);
