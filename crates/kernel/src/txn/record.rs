@@ -10,13 +10,13 @@ use crate::checkpoint::stored::Stored;
 use crate::collections::format_7;
 use crate::collections::prefetch::prefetch;
 use crate::messages::message::{Handle, Lane, Message, Waiter};
+use crate::messages::names::Names;
+use crate::messages::refusals::Locking;
 use crate::messages::txn::{Deadline, LogicalTime, Need, Terms, TxnId};
 use crate::txn::extensions::Extensions;
 use crate::txn::holds::Holds;
 use crate::txn::locks::{Age, Claimant, Lock, Mode};
-use crate::txn::names::Names;
 use crate::txn::prepared::Prepared;
-use crate::txn::refusals::Locking;
 use crate::txn::tape::Tape;
 use crate::{BatchIndex, DeliveryId, Fault, KernelId, KeyDigest, Time};
 

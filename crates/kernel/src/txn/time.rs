@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 
 use crate::Time;
+use crate::messages::refusals::Refusals;
 use crate::messages::txn::{Path, Thread};
 use crate::txn::locks::Lock;
 use crate::txn::record::Kernels;
-use crate::txn::refusals::Refusals;
 
 /// Beyond so many actors, all of a kernel's count as having been shown the latest of their times.
 const ACTORS_AHEAD_MAX: usize = 4096;

@@ -378,7 +378,8 @@ impl Writer<'_, '_> {
             manner.lines == Lines::Passes && !manner.is_workflows && self.crank.orders_refusals();
         if !is_branch && self.crank.minds_locks() {
             self.lock_credits(changes, manner.wants.is_some())?;
-            self.crank.work.scope.run.refuses_at_once = is_read && self.tries_again_if_refused(changes);
+            self.crank.work.scope.run.refuses_at_once =
+                is_read && self.tries_again_if_refused(changes);
         }
         let tried = match self.holds_amounts() {
             true => self.hold_changes(changes, manner),

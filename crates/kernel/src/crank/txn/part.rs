@@ -6,10 +6,10 @@ use crate::Fault;
 use crate::api::rules::PART_BYTES_MAX;
 use crate::crank::Crank;
 use crate::guest::Halt;
+use crate::messages::refusals::Locking;
 use crate::messages::txn::{Commit, Setback, TxnMessage};
 use crate::state::State;
 use crate::txn::record::{Record, Wait};
-use crate::txn::refusals::Locking;
 use crate::txn::scope::Interrupt;
 
 impl State {

@@ -17,20 +17,24 @@ use crate::crank::Crank;
 use crate::crank::writer::Writer;
 use crate::escrow::{Change, Refusal};
 use crate::guest::Halt;
+use crate::messages::refusals::{Locking, Refusals, Unlocked};
 use crate::messages::txn::Setback;
 use crate::parts::rows::Rows;
 use crate::txn::locks::{Item, Lock, Mode};
 use crate::txn::record::Record;
-use crate::txn::refusals::{Locking, Refusals, Unlocked};
 use crate::txn::scope::{Interrupt, Scope};
 
-/// Each further pass has taken another path, since funds have come and gone.
-const PASSES_MAX: u8 = 4;
+/// Each further pass may find the funds, or a lock free. To wait for that lock would hold up all credits behind it.
+const PASSES_MAX: u8 = 16;
 
 impl Writer<'_, '_> {
     /// Precedes changes. Those that could bring funds wait for the refusals that have locked their assets.
     #[inline]
-    pub(super) fn lock_credits(&mut self, changes: &[Change<'_>], may_lend: bool) -> Result<(), Halt> {
+    pub(super) fn lock_credits(
+        &mut self,
+        changes: &[Change<'_>],
+        may_lend: bool,
+    ) -> Result<(), Halt> {
         let mut credits = changes.iter().filter(|it| it.1 > 0 || may_lend);
         credits.try_for_each(|it| self.lock(Item::Credits(it.0), Mode::Partial))
     }
@@ -62,11 +66,14 @@ impl Writer<'_, '_> {
                 _ => Ok(is_alone),
             };
         }
-        let had_lock = record.bars(lock) && (mode == Mode::Shared || record.locks.contains(&(lock, mode)));
+        let had_lock =
+            record.bars(lock) && (mode == Mode::Shared || record.locks.contains(&(lock, mode)));
         let takes_lock = match locking {
             _ if had_lock => true,
             Locking::Always => true,
-            _ if locks.is_held_against(lock, mode, record.id()) || locks.has_claims_on(lock, 1) => false,
+            _ if locks.is_held_against(lock, mode, record.id()) || locks.has_claims_on(lock, 1) => {
+                false
+            }
             Locking::WhereFree => true,
             Locking::WhereCalm => {
                 let status = Rows::new(&state.actors, self.name).status()?;
@@ -98,7 +105,7 @@ impl Crank<'_> {
     /// A recovery recalls the refusals, and a rehearsal decides nothing.
     #[inline]
     pub(super) fn orders_refusals(&self) -> bool {
-        std::env::var("NOFIX").is_err() && !self.state.restores.is_redoing && !self.work.scope.run.is_rehearsal
+        !self.state.restores.is_redoing && !self.work.scope.run.is_rehearsal
     }
 
     pub(super) fn note_unlocked_refusal(&mut self, ask: u32) {
@@ -135,14 +142,13 @@ impl Crank<'_> {
             failure.is_some() || run.has_rolled_back || !parts_have_changes && !self.has_changes();
         let ending = xxh3_64(failure.map_or(&self.work.effects.answer, |it| it.message.as_bytes()));
         let had_all = refusals.pass > 0 && !refusals.has_grown && !record.has_grown;
-        let is_steady = record.takes_locks || record.tape.pass().is_some_and(|it| it.ending == Some(ending));
-        let n: u8 = std::env::var("SEV").map_or(2, |it| it.parse().unwrap());
+        let is_steady =
+            record.takes_locks || record.tape.pass().is_some_and(|it| it.ending == Some(ending));
         let has_several = refusals.unlocked == Unlocked::Several;
-        let calm = refusals.locking == Locking::WhereCalm;
-        let may_end = had_all && (!has_several || match n { 2 => !calm, 3 => refusals.pass >= 2, 6 => !calm && refusals.pass >= 2, 9 => true, _ => false });
-        if leaves_nothing && has_several && calm && n != 3 && n != 9 && (refusals.pass > 0 || n == 7) {
+        let may_end = had_all && !has_several;
+        if leaves_nothing && has_several && refusals.locking == Locking::WhereCalm {
             self.set_back(Setback::UnlockedRefusal(Locking::WhereFree));
-        } else if !leaves_nothing || !may_end && refusals.pass >= if n == 5 || n == 7 { 16 } else { PASSES_MAX } {
+        } else if !leaves_nothing || !may_end && refusals.pass >= PASSES_MAX {
             self.set_back(Setback::UnlockedRefusal(Locking::Always));
         } else if !may_end {
             self.prepare_pass(record.terms.now, Some(ending));

@@ -16,6 +16,7 @@ use crate::crank::txn::time::Catching;
 use crate::crank::writer::Writer;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Body, Handle, Manner, Message, Sender, Start, Waiter};
+use crate::messages::refusals::Locking;
 use crate::messages::txn::{
     Barrier, Commit, Deadline, Obstacle, Placing, Setback, TxnId, TxnMessage, side_vat,
 };
@@ -23,7 +24,6 @@ use crate::tasks::task::Task;
 use crate::tasks::undo::Status;
 use crate::txn::holds::Sums;
 use crate::txn::record::{Root, Wait};
-use crate::txn::refusals::Locking;
 use crate::txn::scope::{Interrupt, Role};
 use crate::{Attempt, Code, Fault, Problem, Time};
 

@@ -173,7 +173,8 @@ impl Crank<'_> {
     pub(super) fn prepare_pass(&mut self, least: Time, ending: Option<u64>) {
         let (Scope { record, run, .. }, now) = (&mut self.work.scope, self.state.head.time);
         let early_ms = least.0 - record.terms.now.0;
-        let mut pass = Pass::after(std::mem::take(&mut run.thread), record.tape.pass(), early_ms, now);
+        let mut pass =
+            Pass::after(std::mem::take(&mut run.thread), record.tape.pass(), early_ms, now);
         record.terms.now = Time(least.max(now).0.saturating_add(pass.lead_ms()));
         pass.ending = ending;
         record.end_pass();

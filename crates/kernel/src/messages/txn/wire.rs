@@ -480,9 +480,9 @@ mod tests {
     use crank_abi::{Failure, FailureKind};
 
     use super::*;
+    use crate::messages::names::{EventNames, Names};
+    use crate::messages::refusals::Refusals;
     use crate::messages::txn::{Dropped, Path, Returned};
-    use crate::txn::names::{EventNames, Names};
-    use crate::txn::refusals::Refusals;
 
     #[test]
     fn each_message_is_read_as_it_was_written_and_only_from_all_of_its_bytes() {
@@ -514,7 +514,10 @@ mod tests {
                 locked_at: Time(1 << 41),
                 silences: if is_rare { SILENCES_MAX } else { 0 },
                 fuel_factor: if is_rare { 64 } else { 0 },
-                events: EventNames { ended: Names::of(to), ..EventNames::default() },
+                events: EventNames {
+                    ended: if is_rare { Names::of(to) } else { Names::default() },
+                    ..EventNames::default()
+                },
                 has_changes: true,
                 refusals: Refusals { pass: is_rare.into(), ..Refusals::default() },
             };
