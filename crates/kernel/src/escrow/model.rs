@@ -144,6 +144,17 @@ fn a_change_that_waits_for_funds_is_woken_wherever_they_come_in() {
 }
 
 #[test]
+fn a_credit_by_the_old_library_wakes_the_line() {
+    use super::{Account, Home, Side, Store};
+    let mut store = memory::Memory::<SMALL_PAGE>::default();
+    Side::new(&mut store, u64::MAX, &[("a", -5)], Some(memory::birth(1))).join_line("a");
+    let old = crank_format_5::escrow::Account { owned: 5, ..Default::default() };
+    store.set_account("a", &Account::from_old(old, Some(&Default::default())));
+    Home::load(&mut store, u64::MAX).restore_line("a");
+    assert!(store.account("a").has_line() && store.woken == [1]);
+}
+
+#[test]
 fn a_combined_read_shows_whole_changes() {
     assert_holds::<SMALL_PAGE>(READ, &[Reached::ReadAgain, Reached::WrongSum]);
     assert_holds::<LARGE_PAGE>(READ_FULL, &[Reached::WrongSum]);

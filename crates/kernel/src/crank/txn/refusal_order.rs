@@ -6,7 +6,7 @@
 //! - It must leave nothing, since those who come after that moment have not seen it.
 //! - It must have had all its locks and holds by then. So it makes another [pass](crate::txn::time::Pass), and is asked again.
 //!   A root without locks takes them only if the two passes end differently, since all who write its actor would wait.
-//! - It must have no second such refusal, since that has a moment of its own.
+//! - A second such refusal has a moment of its own. So each takes its lock if that is free, and the others must recur in two more passes.
 //!
 //! Otherwise it starts again, and [locks more](Locking).
 
@@ -24,8 +24,8 @@ use crate::txn::locks::{Item, Lock, Mode};
 use crate::txn::record::Record;
 use crate::txn::scope::{Interrupt, Scope};
 
-/// Each further pass may find the funds, or a lock free. To wait for that lock would hold up all credits behind it.
-const PASSES_MAX: u8 = 16;
+/// Each further pass has taken another path, since funds have come and gone.
+const PASSES_MAX: u8 = 4;
 
 impl Writer<'_, '_> {
     /// Precedes changes. Those that could bring funds wait for the refusals that have locked their assets.
@@ -145,8 +145,9 @@ impl Crank<'_> {
         let is_steady =
             record.takes_locks || record.tape.pass().is_some_and(|it| it.ending == Some(ending));
         let has_several = refusals.unlocked == Unlocked::Several;
-        let may_end = had_all && !has_several;
-        if leaves_nothing && has_several && refusals.locking == Locking::WhereCalm {
+        let could_lock_more = has_several && refusals.locking == Locking::WhereCalm;
+        let may_end = had_all && !could_lock_more && (!has_several || refusals.pass >= 2);
+        if leaves_nothing && could_lock_more && refusals.pass > 0 {
             self.set_back(Setback::UnlockedRefusal(Locking::WhereFree));
         } else if !leaves_nothing || !may_end && refusals.pass >= PASSES_MAX {
             self.set_back(Setback::UnlockedRefusal(Locking::Always));
