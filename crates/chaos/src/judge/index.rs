@@ -3,11 +3,15 @@
 use super::story::Story;
 use super::{Check, Verdict, kind};
 use crate::market::{Actor, Trades};
-use crate::record::{Attempt, Entry, Heard, Reply};
+use crate::record::{Attempt, Entry, FORCED_RECOVERY, Heard, Moment, Reply};
 
 /// The stories must be in the order of their rounds.
 pub fn check(record: &[Entry], stories: &[Story], verdict: &mut Verdict) {
     let story = |round| Some(&stories[stories.binary_search_by_key(round, |it| it.round).ok()?]);
+    let recovery = record.iter().find_map(|entry| match entry {
+        Entry::Fault { at, kind, .. } if kind == FORCED_RECOVERY => Some(*at),
+        _ => None,
+    });
     for entry in record {
         match entry {
             Entry::LookUp(look_up) => {
@@ -20,7 +24,8 @@ pub fn check(record: &[Entry], stories: &[Story], verdict: &mut Verdict) {
                 verdict.demand(Check::Feeds, followed == reread, || {
                     format!("one feed, read twice: {followed:?} and {reread:?}")
                 });
-                let is_whole = story(round).is_some_and(|it| is_whole(it, *firm, followed));
+                let is_whole =
+                    story(round).is_some_and(|it| is_whole(it, (*firm, followed), recovery));
                 verdict.demand(Check::Feeds, is_whole, || {
                     format!("these are not the trades of firm {firm} in {round}: {followed:?}")
                 });
@@ -51,7 +56,7 @@ fn is_true(story: &Story, Attempt { request, sent, ended, reply, .. }: &Attempt)
 }
 
 /// Whether the events are the trades that the firm was last seen to have, each once and as its client was told.
-fn is_whole(story: &Story, firm: usize, events: &[Heard]) -> bool {
+fn is_whole(story: &Story, (firm, events): (usize, &[Heard]), recovery: Option<Moment>) -> bool {
     let mut heard = Trades::default();
     for event in events {
         let Some((call, contract, trade)) = story.trades().find(|&(call, contract, trade)| {
@@ -60,9 +65,12 @@ fn is_whole(story: &Story, firm: usize, events: &[Heard]) -> bool {
         }) else {
             return false;
         };
+        // A recovery ends the calls that were open, and publishes their events after its last step.
+        let is_redone =
+            recovery.is_some_and(|at| call.attempts[0].sent <= at && !call.has_ended_before(at));
         let is_as_told = call.ending().is_none_or(|(_, told)| {
-            (Some(&told.request), told.kernel, told.batch)
-                == (event.request.as_ref(), event.kernel, event.batch)
+            (Some(&told.request), told.kernel) == (event.request.as_ref(), event.kernel)
+                && (told.batch == event.batch || told.batch < event.batch && is_redone)
         });
         if !is_as_told || heard[contract] & trade != 0 {
             return false;
