@@ -13,7 +13,7 @@ The figures are of `surge --case thin --rate 135000 --headroom 30` with 100,000 
 | Lock the escrow if nobody else is open there, and else ask again in a second pass | A trade whose two firms are both short must lock, and stops a hot firm: a p99 of 872 ms, and 30,000 refused for load |
 | The same with the asset's lock | 400 ms. A hot asset is free now and then, and a queue forms behind that lock |
 | The same only at an actor with at most eight changes in half a second | 44 ms, and 1,536 rejected. But the root locked its fields for the pass, and busy contracts then wounded each other 3,000 times in one storm |
-| **The same, but only credits wait, and a root takes no locks while its passes end alike** | |
+| **The same, but only credits wait, and a root takes no locks while its passes end alike** | 44 ms, and 1,584 rejected |
 
 A first refusal that will be asked for again is given at once, with no flush and no doubt. Funds have often come by the second pass, so fewer trades are rejected than before.
 
