@@ -6,4 +6,5 @@ pub mod lineage;
 pub mod message;
 pub mod names;
 pub mod needs;
+pub mod refusals;
 pub mod txn;

@@ -286,7 +286,7 @@ impl Crank<'_> {
         let anew = (self.state.head.time.max(self.work.scope.record.terms.now), seed);
         let values = self.turn().map_or(anew, |it| (it.time, it.seed));
         let record = &mut *self.work.scope.record;
-        if record.tape.len() == 0 {
+        if record.tape.is_blank() {
             (record.terms.now, record.terms.seed) = values;
         }
     }

@@ -14,6 +14,7 @@ use crate::api::rules::TICK_BITS;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Handover, Lane, Message};
 use crate::messages::names::{EventNames, Names};
+use crate::messages::refusals::{Locking, Refusals};
 use crate::{ActorId, KernelId, Time};
 
 /// Names a transaction by the vat in which it began. That vat's kernel is its root.
@@ -147,7 +148,7 @@ impl Deadline {
 }
 
 /// What travels with the one thread of control.
-#[derive(Debug, Clone, Default, PartialEq)]
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Thread {
     pub path: Path,
     /// The kernels that have a part, apart from the root.
@@ -168,6 +169,9 @@ pub(crate) struct Thread {
     /// The most that a method has asked for which one with no mark has forwarded to. It counts if it is more than the terms give.
     pub fuel_factor: u8,
     pub events: EventNames,
+    /// Whether a part other than the root has changed anything, even in a call that is dropped.
+    pub has_changes: bool,
+    pub refusals: Refusals,
 }
 
 /// On which kernels handlers have read [the time](crate::crank::txn::time).
@@ -187,6 +191,8 @@ impl Thread {
         self.fuel_factor = self.fuel_factor.max(other.fuel_factor);
         self.has_sent |= other.has_sent;
         self.events.add(other.events);
+        self.has_changes |= other.has_changes;
+        self.refusals.merge(other.refusals);
         self.is_at_branch |= other.is_at_branch;
         self.time_readers = self.time_readers.max(other.time_readers);
         self.locked_at = self.locked_at.max(other.locked_at);
@@ -225,6 +231,11 @@ impl Dropped {
                 _ => self.0.push((first, end)),
             }
         }
+    }
+
+    /// Whether these are all of so many calls.
+    pub fn are_all(&self, calls: u32) -> bool {
+        self.0 == [(0, calls)]
     }
 
     pub fn contains(&self, call: u32) -> bool {
@@ -368,6 +379,8 @@ pub(crate) enum Setback {
     Checked(Option<Time>),
     /// It destroys these actors, and other kernels have [events](crate::crank::txn::events) for them.
     Destroys(Names),
+    /// It rests on a refusal that [needed a lock](crate::crank::txn::refusal_order).
+    UnlockedRefusal(Locking),
 }
 
 impl Setback {
@@ -495,6 +508,7 @@ impl fmt::Display for TxnMessage<'_> {
 impl fmt::Display for Setback {
     fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
         out.write_str(match self {
+            Self::UnlockedRefusal(_) => "it rests on a refusal that funds may have overtaken",
             Self::Wounded => "an older transaction needs its lock",
             Self::Diverged => "what it had read has changed",
             Self::AtBranch => "it must use the home of a split actor",

@@ -11,6 +11,7 @@ use crate::collections::format_7;
 use crate::collections::prefetch::prefetch;
 use crate::messages::message::{Handle, Lane, Message, Waiter};
 use crate::messages::names::Names;
+use crate::messages::refusals::Locking;
 use crate::messages::txn::{Deadline, LogicalTime, Need, Terms, TxnId};
 use crate::txn::extensions::Extensions;
 use crate::txn::holds::Holds;
@@ -36,13 +37,19 @@ pub(crate) struct Record {
     /// How many of its attempts have let go of a kernel that was silent.
     #[serde(deserialize_with = "format_7::added")]
     pub silences: u8,
+    /// Whether it [goes on where it has stopped](crate::crank::txn::long).
+    #[serde(deserialize_with = "format_7::added")]
+    pub is_long: bool,
+    /// At the root: which refusals [take their locks](crate::crank::txn::refusal_order).
+    #[serde(deserialize_with = "format_7::added")]
+    pub locking: Locking,
 
     // The rest is of the present attempt.
     pub tape: Tape,
     /// One that was first shared and then exclusive is here twice.
     pub locks: Vec<(Lock, Mode)>,
     pub holds: Holds,
-    /// Empty at the root, which commits by running.
+    /// A root commits by running, and has any only while it is long.
     pub prepared: Prepared,
     /// The kernels that must hear of an abort from here.
     pub peers: Kernels,
@@ -60,6 +67,9 @@ pub(crate) struct Record {
     /// When it has last taken a lock.
     #[serde(deserialize_with = "format_7::added")]
     pub locked_at: Time,
+    /// Whether it has taken a lock or a hold since its pass began.
+    #[serde(deserialize_with = "format_7::added")]
+    pub has_grown: bool,
 }
 
 /// What a request is answered with if its transaction commits.
@@ -168,7 +178,8 @@ impl Record {
         self.end_attempt();
         self.locks.clear();
         self.holds.clear();
-        (self.terms, self.root, self.wait, self.silences) = Default::default();
+        (self.terms, self.root, self.wait, self.silences, self.is_long) = Default::default();
+        self.locking = Locking::default();
         (self.check_at, self.last_crank, self.takes_locks) = (None, None, false);
     }
 
@@ -187,6 +198,8 @@ impl Record {
             last_crank: _,
             takes_locks: _,
             silences: _,
+            is_long: _,
+            locking: _,
             locks: _,
             holds: _,
             tape,
@@ -199,6 +212,7 @@ impl Record {
             has_served,
             answer,
             locked_at,
+            has_grown,
         } = self;
         tape.clear();
         *prepared = Prepared::default();
@@ -206,7 +220,14 @@ impl Record {
         flushed.clear();
         strife.blocked.clear();
         (*deadline, *told_root, strife.is_pressed, *has_served, *answer) = Default::default();
-        *locked_at = Time::default();
+        (*locked_at, *has_grown) = Default::default();
+    }
+
+    /// Forgets what holds only for the pass that has ended.
+    pub fn end_pass(&mut self) {
+        self.tape.clear();
+        self.flushed.clear();
+        self.has_grown = false;
     }
 
     /// Fetches what it keeps on the heap.
@@ -260,6 +281,12 @@ impl Record {
             _ => return None,
         };
         Some(Link { blocked: root.message.lane, sent: root.message.sent(), awaited, until })
+    }
+
+    /// Whether its next run would show that something which it has read has changed. A long one does not look again, and undos that
+    /// have left with a reply are not on the tape.
+    pub fn can_run_anew(&self) -> bool {
+        !(self.is_long || self.terms.keeps_undos && self.has_served)
     }
 
     /// Whether it waits for a lock that it will keep.

@@ -16,6 +16,7 @@ use crate::crank::txn::time::Catching;
 use crate::crank::writer::Writer;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Body, Handle, Manner, Message, Sender, Start, Waiter};
+use crate::messages::refusals::Locking;
 use crate::messages::txn::{
     Barrier, Commit, Deadline, Obstacle, Placing, Setback, TxnId, TxnMessage, side_vat,
 };
@@ -112,7 +113,7 @@ impl Crank<'_> {
         let scope = &self.work.scope;
         match scope.run.interrupt {
             Some(Interrupt::Wait(_)) if scope.record.terms.placing == Placing::OnTrial => false,
-            Some(Interrupt::Wait(Wait::Replies { .. }))
+            Some(Interrupt::Wait(Wait::Replies { .. } | Wait::Turn))
             | Some(Interrupt::Setback(
                 Setback::Short(..) | Setback::Stuck(..) | Setback::Moves(_),
             )) => true,
@@ -356,6 +357,7 @@ impl Crank<'_> {
                 if root.doom.is_some() => {}
             Setback::Wounded | Setback::Overloaded(_) | Setback::Checked(_) => {}
             Setback::Diverged | Setback::PartFailed(_) => record.takes_locks = true,
+            Setback::UnlockedRefusal(locking) => record.locking = record.locking.max(locking),
             Setback::AtBranch => lessons.avoids_branches = true,
             Setback::Destroys(names) => root.redirected = root.redirected | names,
             Setback::NotALeaf => lessons.calls_in_turn = true,
@@ -467,7 +469,10 @@ impl Writer<'_, '_> {
         }
         if crank.work.scope.run.is_atomic {
             crank.begin_pass();
-            let end = Writer { crank, task, program, actor, name }.run_whole(cause)?;
+            let run = |crank: &mut Crank<'_>| {
+                Writer { crank, task, program, actor, name }.run_whole(cause)
+            };
+            let end = if crank.will_run_long() { crank.run_long_root(run)? } else { run(crank)? };
             return Ok(crank.end_as_root(end).map(|()| None));
         }
         let end = Writer { crank, task, program, actor, name }.run(cause, memory)?;
@@ -498,6 +503,9 @@ impl Crank<'_> {
         if let Some(Interrupt::Setback(Setback::Failed(failure))) =
             scope.run.interrupt.take_if(|it| matches!(it, Interrupt::Setback(Setback::Failed(_))))
         {
+            if !scope.run.thread.refusals.are_all_locked() {
+                scope.interrupt(Interrupt::Setback(Setback::UnlockedRefusal(Locking::Always)));
+            }
             return Err(failure);
         } else if scope.is_interrupted() {
         } else if scope.run.cursor < scope.record.tape.len() {
@@ -509,6 +517,7 @@ impl Crank<'_> {
             if end.is_ok() {
                 self.check_events();
             }
+            self.check_refusals(end.as_ref().err());
         }
         end
     }
