@@ -16,6 +16,7 @@ use crate::crank::txn::time::Catching;
 use crate::crank::writer::Writer;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Body, Handle, Manner, Message, Sender, Start, Waiter};
+use crate::messages::refusals::Locking;
 use crate::messages::txn::{
     Barrier, Commit, Deadline, Obstacle, Placing, Setback, TxnId, TxnMessage, side_vat,
 };
@@ -356,6 +357,7 @@ impl Crank<'_> {
                 if root.doom.is_some() => {}
             Setback::Wounded | Setback::Overloaded(_) | Setback::Checked(_) => {}
             Setback::Diverged | Setback::PartFailed(_) => record.takes_locks = true,
+            Setback::UnlockedRefusal(locking) => record.locking = record.locking.max(locking),
             Setback::AtBranch => lessons.avoids_branches = true,
             Setback::Destroys(names) => root.redirected = root.redirected | names,
             Setback::NotALeaf => lessons.calls_in_turn = true,
@@ -501,6 +503,9 @@ impl Crank<'_> {
         if let Some(Interrupt::Setback(Setback::Failed(failure))) =
             scope.run.interrupt.take_if(|it| matches!(it, Interrupt::Setback(Setback::Failed(_))))
         {
+            if !scope.run.thread.refusals.are_all_locked() {
+                scope.interrupt(Interrupt::Setback(Setback::UnlockedRefusal(Locking::Always)));
+            }
             return Err(failure);
         } else if scope.is_interrupted() {
         } else if scope.run.cursor < scope.record.tape.len() {
@@ -512,6 +517,7 @@ impl Crank<'_> {
             if end.is_ok() {
                 self.check_events();
             }
+            self.check_refusals(end.as_ref().err());
         }
         end
     }
