@@ -50,6 +50,18 @@ pub fn start_memory_thread() -> std::io::Result<()> {
     Ok(())
 }
 
+/// A reserve counts in full under `ulimit -d`, so mimalloc's own gigabyte could leave no room for stacks. The first is made before `main`.
+#[cfg(target_os = "linux")]
+#[used]
+#[unsafe(link_section = ".init_array.00099")]
+static AT_START: extern "C" fn() = {
+    extern "C" fn reserve_in_small_steps() {
+        // In KiB. mimalloc doubles that for every eight.
+        mimalloc::option_set(mimalloc::sys::mi_option_arena_reserve, 256 << 10);
+    }
+    reserve_in_small_steps
+};
+
 /// From now on, free memory goes back to the system even if that splits a huge page. Until then one live block keeps 2 MiB.
 pub fn give_back_in_small_pieces() {
     mimalloc::option_set(mimalloc::sys::mi_option_arena_purge_min_size, SMALL_PIECE_KIB);

@@ -77,6 +77,8 @@ pub(crate) struct RunState {
     pub is_tentative: bool,
     /// The first that it has not waited for.
     pub passed_lock: Option<Wait>,
+    /// Whether the change that is being tried is [asked for again](crate::crank::txn::refusal_order) if its refusal is not certain.
+    pub refuses_at_once: bool,
     /// The busiest of the crowded vats that a root has met.
     pub busiest: Option<Crowd>,
     /// What leaves if the run is interrupted.
@@ -240,6 +242,7 @@ impl RunState {
             is_leaf,
             is_tentative,
             passed_lock,
+            refuses_at_once,
             busiest,
             outgoing,
             sums,
@@ -256,7 +259,7 @@ impl RunState {
         (*is_used, *is_atomic, *has_rolled_back, *is_rehearsal) = Default::default();
         (*has_tried_candidate, *is_leaf, *is_tentative, *committed_as_leg) = Default::default();
         (*cursor, *new_locks, *asks, *busiest, *timer, *decided) = Default::default();
-        (*ends_at_workflow, *spent) = (false, 0);
+        (*ends_at_workflow, *refuses_at_once, *spent) = (false, false, 0);
         *interrupt = None;
         *awaited = None;
         *passed_lock = None;

@@ -2,6 +2,7 @@
 //!
 //! Each partition gets its events in the feed's order, apart from repeats, and a repeat has the key of its original.
 
+mod earlier;
 mod library;
 mod producer;
 mod spool;
@@ -13,6 +14,7 @@ use crank_client::Event;
 use tokio::task::block_in_place;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
+use self::earlier::EarlierRecords;
 use self::library::Settings;
 use self::producer::Producer;
 use self::spool::{Header, Spool};
@@ -87,10 +89,25 @@ impl Kafka {
         self.spool.save(&self.header, &[])
     }
 
+    /// Says whether there were any. This precedes each batch, since a retraction is about all that comes before it in its partition.
+    async fn retract_earlier(&mut self, feed: &Feed<'_, impl Source>) -> Result<bool, Error> {
+        let due = self.header.earlier.take_retractions(feed).await?;
+        self.is_spent = true;
+        for (partition, event) in &due {
+            let value = serde_json::to_vec(event).expect("it is plain data");
+            self.producer.send(*partition, &key_in(*partition, event), &value)?;
+        }
+        block_in_place(|| self.producer.flush()).map(|()| !due.is_empty())
+    }
+
     fn send(&self, event: &Event, value: &[u8]) -> Result<(), Error> {
         let (Event { cursor, actor_type, id, .. }, count) = (event, self.header.partitions);
         // Any partition may have the events that it takes back.
         if let Some(Retraction::After { .. }) = Retraction::of(event) {
+            // The feed cannot tell a reader that only passes those batches' time from one that had them. In a topic that has later events, it would take those back.
+            if stamp_of(cursor) < self.header.first_stamp {
+                return Ok(());
+            }
             return (0..count).try_for_each(|it| self.producer.send(it, &key_in(it, event), value));
         }
         let emitter = xxh3_64_with_seed(id.as_bytes(), xxh3_64(actor_type.as_bytes()));
@@ -98,9 +115,14 @@ impl Kafka {
     }
 }
 
-/// The key of a retraction that goes to every partition. Those of several kernels share a cursor.
-fn key_in(partition: u32, Event { cursor, kernel, .. }: &Event) -> String {
-    format!("{cursor}/{kernel}/{partition}")
+/// The key of a retraction that goes to every partition. It has no place in the feed, so that a repeat from any cursor is dropped.
+fn key_in(partition: u32, Event { cursor, kernel, batch, .. }: &Event) -> String {
+    format!("retracted/{}/{kernel}/{batch}/{partition}", stamp_of(cursor))
+}
+
+/// The end of a cursor, which grows with each recovery.
+fn stamp_of(cursor: &str) -> u32 {
+    cursor.split_once('.').and_then(|it| it.1.parse().ok()).unwrap_or(0)
 }
 
 impl Destination for Kafka {
@@ -138,45 +160,34 @@ impl Destination for Kafka {
         })
     }
 
-    /// The topic may have events from a sink whose folder is lost. A feed retracts lost batches only to a cursor that has passed them,
-    /// so it is first shown each partition's last.
     async fn begin(
         &mut self,
         feed: &Feed<'_, impl Source>,
         cursor: Option<&str>,
     ) -> Result<(), Error> {
         let Header { topic, partitions, .. } = &self.header;
-        self.is_spent = true;
-        for (partition, key) in
-            block_in_place(|| tail::last_keys(&self.settings, topic, *partitions))?
-        {
-            let mut events = feed.after(key.split('/').next()).so_far();
-            loop {
-                match events.next().await {
-                    Ok(Some(event))
-                        if matches!(Retraction::of(&event), Some(Retraction::After { .. })) =>
-                    {
-                        let value = serde_json::to_vec(&event).expect("it is plain data");
-                        self.producer.send(partition, &key_in(partition, &event), &value)?;
-                    }
-                    // The record is another program's, or older than all that the feed keeps.
-                    Err(error)
-                        if matches!(&*error.problem.code, "bad_cursor" | "cursor_expired") =>
-                    {
-                        break;
-                    }
-                    Err(error) => return Err(error.into()),
-                    Ok(_) => break,
-                }
-            }
-        }
+        let last = block_in_place(|| tail::last_cursors(&self.settings, topic, *partitions))?;
+        self.header.earlier = EarlierRecords(last);
+        let now = if cursor.is_none() { feed.fix(Some("now")).await? } else { None };
+        self.header.first_stamp = now.as_deref().map_or(0, stamp_of);
+        self.retract_earlier(feed).await?;
         let Origin { feed, cluster } = feed.origin.clone();
         (self.header.feed, self.header.cluster) = (feed, Some(cluster));
         self.header.cursor = cursor.map(str::to_owned);
         block_in_place(|| self.deliver(&[]))
     }
 
-    async fn write(&mut self, Batch { events, cursor, .. }: &Batch) -> Result<(), Error> {
+    async fn write(
+        &mut self,
+        feed: &Feed<'_, impl Source>,
+        Batch { events, cursor, .. }: &Batch,
+    ) -> Result<(), Error> {
+        if self.retract_earlier(feed).await? {
+            // The batch may be from before that recovery, and would then follow its own retraction.
+            block_in_place(|| self.deliver(&[]))?;
+            return Err(Error::Passing("the cluster has been recovered".into()));
+        }
+        self.header.earlier.pass(cursor);
         self.header.cursor = Some(cursor.clone());
         block_in_place(|| self.deliver(events))
     }
