@@ -7,12 +7,11 @@ use rayon::prelude::*;
 const SHOWN_MAX: usize = 5;
 
 fn check_seeds(loss: Loss, seeds: u64) {
-    check_changed_seeds(loss, seeds, |story| story);
+    check_drawn(loss, seeds, |seed| Story::draw(seed, &Feature::all(), None));
 }
 
 /// `RECOVERY_SEEDS=FIRST..END` tries others.
-fn check_changed_seeds(loss: Loss, seeds: u64, change: fn(Story) -> Story) {
-    let draw = |seed| change(Story::draw(seed, &Feature::all(), None));
+fn check_drawn(loss: Loss, seeds: u64, draw: fn(u64) -> Story) {
     let given = std::env::var("RECOVERY_SEEDS").ok();
     let given = given.as_ref().and_then(|it| it.split_once(".."));
     let seeds = given.map_or(0..seeds, |it| it.0.parse().unwrap()..it.1.parse().unwrap());
@@ -61,11 +60,13 @@ fn every_answer_stands_or_is_listed_if_batches_are_lost() {
     check_seeds(Loss::Batches, 200);
 }
 
+/// Sagas and waits for funds are left to the other tests, since [some are not redone exactly](every_story_is_redone_exactly).
 #[test]
 fn chains_of_forwards_are_redone_just_as_they_ran() {
-    check_changed_seeds(Loss::Nothing, 300, Story::with_relays);
-    check_changed_seeds(Loss::NothingTwice, 100, Story::with_relays);
-    check_changed_seeds(Loss::Batches, 100, Story::with_relays);
+    let draw = |seed| Story::draw(seed, &(&Feature::all() - &[Feature::Sagas, Feature::Waits].into()), None).with_relays();
+    check_drawn(Loss::Nothing, 300, draw);
+    check_drawn(Loss::NothingTwice, 100, draw);
+    check_drawn(Loss::Batches, 100, draw);
 }
 
 /// This is expected to fail. See `journal/bugs/redo-revokes-one-in-a-thousand.md`.
