@@ -12,8 +12,10 @@
 
 mod account;
 mod branch;
+mod cut_off;
 mod ending;
 mod format_5;
+mod history;
 mod home;
 mod lifecycle;
 mod line;
@@ -27,7 +29,9 @@ mod transfer;
 
 pub(crate) use self::account::Account;
 pub(crate) use self::branch::{AskHome, Branch};
+pub(crate) use self::cut_off::Shortage;
 pub(crate) use self::ending::{destroyed, is_predecessors, note_undo, objection_to_destroy};
+pub(crate) use self::history::{Key as HistoryKey, Table as HistoryTable};
 pub(crate) use self::home::{Decision, Home, Lack, Request};
 pub(crate) use self::lifecycle::extra_changes;
 pub(crate) use self::line::{Birth, Subtotal, Turn};

@@ -4,6 +4,7 @@ use smallvec::SmallVec;
 
 use super::account::{Account, Rights};
 use super::ending::is_predecessors;
+use super::history::History;
 use super::lifecycle::{Lifecycle, share_of};
 use super::line::Line;
 use super::message::{Action, Change, Message, Refusal};
@@ -86,7 +87,12 @@ impl<'a, S: Store> Home<'a, S> {
                 Action::Hold | Action::Reserve => account.hold(change),
             }
             account.note_size(change);
-            self.save(asset, account);
+            let gain = match action {
+                Action::Apply => change,
+                Action::Hold => change.min(0),
+                Action::Reserve => 0,
+            };
+            self.save(asset, account, gain);
         }
         if let Some((branch, places @ [_, ..])) = wants {
             self.top_up(branch, places, changes, accounts);
@@ -125,11 +131,13 @@ impl<'a, S: Store> Home<'a, S> {
         let is_counted = recovery == self.status.recovery;
         for &(asset, change) in changes {
             let mut account = self.account(asset);
+            let before = self.free(&account);
             if !is_counted {
                 account.hold(change);
             }
             account.end_hold(change, commits);
-            self.save(asset, &mut account);
+            let gain = self.free(&account).wrapping_sub(before);
+            self.save(asset, &mut account, gain);
         }
         if is_counted {
             self.status.holds -= 1;
@@ -141,25 +149,36 @@ impl<'a, S: Store> Home<'a, S> {
     pub fn settle(&mut self, asset: &str, reserved: [i64; 2], change: i64) {
         let mut account = self.account(asset);
         account.settle(reserved, change);
-        if change > 0 && account.has_line() {
-            self.store.date_funds(asset);
-        }
         // What was only reserved has been there all along.
-        self.save_after(asset, &mut account, change > 0);
+        self.save(asset, &mut account, change);
+    }
+
+    /// Counts what a transaction has reserved as an open hold, which a workflow is to end.
+    pub fn open_hold(&mut self) {
+        self.status.holds += 1;
+        self.store.set_status(Some(&self.status));
+    }
+
+    /// Follows the commit of such a transaction, for each asset that it holds.
+    pub fn keep_hold(&mut self, (asset, change): Change<'_>) {
+        if self.store.account(asset).has_line() {
+            History::new(self.store, asset).note_funds(change);
+        }
     }
 
     /// Adds to assets out of the home's own room, or names one for which that is too little. It never waits.
     pub fn deposit<'r>(mut self, amounts: &[Change<'r>]) -> Result<(), &'r str> {
         let mut accounts = std::collections::BTreeMap::new();
         for &(asset, amount) in amounts {
-            let account = accounts.entry(asset).or_insert_with(|| self.account(asset));
+            let (account, gain) = accounts.entry(asset).or_insert_with(|| (self.account(asset), 0));
             let fits = account.home_rights(&self.status).allow(amount);
             if amount < 0 || !fits {
                 return Err(asset);
             }
             account.add(amount);
+            *gain += amount;
         }
-        accounts.iter_mut().for_each(|(asset, account)| self.save(asset, account));
+        accounts.iter_mut().for_each(|(asset, (account, gain))| self.save(asset, account, *gain));
         Ok(())
     }
 
@@ -169,7 +188,7 @@ impl<'a, S: Store> Home<'a, S> {
             Message::Return { generation, asset, rights } => {
                 let mut account = self.account(&asset);
                 account.take_back(generation, rights);
-                self.save_after(&asset, &mut account, false);
+                self.save(&asset, &mut account, 0);
             }
             Message::Absorb { accounts, holds } => {
                 let count = accounts.len();
@@ -179,7 +198,7 @@ impl<'a, S: Store> Home<'a, S> {
                     if holds.is_none() {
                         account.note_absorbed(&self.status);
                     }
-                    self.save_after(&asset, &mut account, false);
+                    self.save(&asset, &mut account, 0);
                     self.store.add_moved(self.status.ended, &asset, theirs.owned);
                 }
                 self.lifecycle().absorbed(count, holds)
@@ -202,15 +221,28 @@ impl<'a, S: Store> Home<'a, S> {
 
     /// How much is free of an asset that has a line, if that is known.
     pub(super) fn free_for_line(&self, asset: &str) -> Option<i64> {
-        let (account, status) = (self.account(asset), &self.status);
-        (account.has_line() && account.has_all_rights()).then(|| account.home_rights(status).spend)
+        let account = self.account(asset);
+        (account.has_line() && account.has_all_rights()).then(|| self.free(&account))
+    }
+
+    /// How much of an asset is free here, whatever branches have.
+    pub(super) fn free_here(&self, asset: &str) -> i64 {
+        self.free(&self.account(asset))
+    }
+
+    /// Goes on where an earlier step has stopped waking a line, or sweeping its history.
+    pub fn resume_line(&mut self, asset: &str) {
+        if self.store.account(asset).has_line() {
+            self.review_line(asset);
+        }
+        History::new(self.store, asset).sweep();
     }
 
     /// Follows any change to an asset's line.
     pub(super) fn review_line(&mut self, asset: &str) {
         let mut account = self.account(asset);
         account.set_has_line(!Line::new(self.store, asset).is_empty());
-        self.save_after(asset, &mut account, false);
+        self.save(asset, &mut account, 0);
     }
 
     #[inline]
@@ -218,31 +250,34 @@ impl<'a, S: Store> Home<'a, S> {
         self.store.account(asset).at_home(&self.status, || self.store.share(asset))
     }
 
-    #[inline]
-    fn save(&mut self, asset: &str, account: &mut Account) {
-        self.save_after(asset, account, true)
+    fn free(&self, account: &Account) -> i64 {
+        account.home_rights(&self.status).spend
     }
 
     /// Every account is written by this, so no change goes on waiting for rights or funds that are here.
+    /// The actor as a whole has gained so much to spend, and for good.
     #[inline]
-    fn save_after(&mut self, asset: &str, account: &mut Account, have_funds_changed: bool) {
+    fn save(&mut self, asset: &str, account: &mut Account, gain: i64) {
         if account.has_waiters() {
             self.wake(asset, account);
         }
         if account.has_line() {
-            self.wake_line(asset, account, have_funds_changed);
+            self.wake_line(asset, account, gain);
         }
         self.store.set_account(asset, &account.to_store(&self.status));
     }
 
     #[inline(never)]
-    fn wake_line(&mut self, asset: &str, account: &mut Account, have_funds_changed: bool) {
-        let (mut line, free) =
-            (Line::new(self.store, asset), account.home_rights(&self.status).spend);
+    fn wake_line(&mut self, asset: &str, account: &mut Account, gain: i64) {
+        if gain != 0 {
+            History::new(self.store, asset).note_funds(gain);
+        }
+        let free = self.free(account);
+        let mut line = Line::new(self.store, asset);
         if account.has_all_rights() && line.settle_doubts(free) {
             account.set_has_line(!line.is_empty());
         }
-        line.wake(free, have_funds_changed);
+        line.wake(free);
     }
 
     /// Wakes as many changes as the rights suffice for, or all once no more rights can come.
@@ -361,7 +396,7 @@ impl<'a, S: Store> Home<'a, S> {
                 room: if is_first || change > 0 { share.room.min(ample) } else { 0 },
             };
             account.lend(status.generation, branch, rights);
-            self.save(asset, account);
+            self.save(asset, account, 0);
             shares.push((asset.to_owned(), rights));
         }
         if !shares.is_empty() {

@@ -8,8 +8,8 @@ use serde::{Deserialize, Serialize};
 
 use super::store::Store;
 
-/// One step wakes at most so many. Each of them wakes more, so no deposit pays for a long line.
-const WAKES_MAX: usize = 64;
+/// One step wakes or sweeps at most so many, and leaves the rest to a later one. So no deposit pays for a long line.
+pub(super) const STEP_ROWS_MAX: usize = 64;
 /// A step that has had to read so many pairs of places leaves a new [`Subtotal`].
 const LONG_SEARCH: usize = 32;
 
@@ -63,6 +63,15 @@ impl<'a, S: Store> Line<'a, S> {
             && self.leaves_enough(birth, need, free)
     }
 
+    /// Whether this amount is enough for a change and all older places, whether those have been woken or not.
+    pub fn covers(&mut self, birth: Birth, need: u64, amount: i128) -> bool {
+        let asleep = self.store.places(self.asset, Turn::Asleep, Birth::default());
+        let mut needs = [need].into_iter().chain(asleep.take_while(|it| it.0 < birth).map(|it| it.1));
+        let left = needs.try_fold(amount, |left, it| Some(left - i128::from(it)).filter(|it| *it >= 0));
+        drop(needs);
+        left.is_some_and(|left| self.leaves_enough(birth, 0, left.try_into().unwrap_or(i64::MAX)))
+    }
+
     /// The places that `allows` goes by: the older ones that are due, and the first that is asleep if that is older.
     pub fn places_before(&self, birth: Birth) -> Vec<Birth> {
         let due = self.store.places(self.asset, Turn::Due, Birth::default());
@@ -73,7 +82,9 @@ impl<'a, S: Store> Line<'a, S> {
     /// Gives a change its place, moves that on or, with no turn, removes it.
     pub fn set(&mut self, birth: Birth, need: u64, turn: Option<Turn>) {
         let before = self.find(birth);
-        before.inspect(|&(turn, _)| self.store.set_place(self.asset, turn, birth, None));
+        if let Some((old, _)) = before.filter(|it| Some(it.0) != turn) {
+            self.store.set_place(self.asset, old, birth, None);
+        }
         turn.inspect(|&turn| self.store.set_place(self.asset, turn, birth, Some(need)));
         let due = |place| if let Some((Turn::Due, need)) = place { u128::from(need) } else { 0 };
         let (before, after) = (due(before), due(turn.map(|turn| (turn, need))));
@@ -102,9 +113,9 @@ impl<'a, S: Store> Line<'a, S> {
         !unsure.is_empty()
     }
 
-    /// Wakes the oldest changes, for as long as what is free suffices. Either funds have come, or the line has changed.
-    pub fn wake(&mut self, free: i64, is_for_funds: bool) {
-        for _ in 0..WAKES_MAX {
+    /// Wakes the oldest changes, for as long as what is free suffices.
+    pub fn wake(&mut self, free: i64) {
+        for _ in 0..STEP_ROWS_MAX {
             let first = self.first(Turn::Asleep);
             let Some((birth, need)) = first.filter(|it| self.leaves_enough(it.0, it.1, free))
             else {
@@ -112,10 +123,8 @@ impl<'a, S: Store> Line<'a, S> {
             };
             self.store.wake_place(self.asset, birth);
             self.set(birth, need, Some(Turn::Due));
-            if is_for_funds {
-                self.store.note_funded(self.asset, birth, need);
-            }
         }
+        self.store.review_later(self.asset);
     }
 
     /// Whether the older changes that are due would still get theirs.

@@ -1,5 +1,7 @@
 //! One escrow's side of a [transfer](super::transfer), at its home: its places in [lines](super::line).
 
+use super::cut_off::{Claim, CutOff, Shortage};
+use super::history::History;
 use super::home::{Decision, Home};
 use super::line::{Birth, Line, Turn};
 use super::message::Change;
@@ -38,24 +40,58 @@ impl<'a, 'n, S: Store> Side<'a, 'n, S> {
         None
     }
 
-    /// The older places but for which it could have such an asset.
+    /// An asset that it cannot have now that this deadline has come, and why. Unless it `looks_back`, only the present counts.
+    pub fn shortage_at(&mut self, deadline_ms: u64, looks_back: bool) -> Option<(&'n str, Shortage)> {
+        let birth = self.birth?;
+        self.debits().find_map(|(asset, need)| {
+            self.store.account(asset).has_line().then_some(())?;
+            let looks_back = looks_back && Line::new(self.store, asset).has_place(birth);
+            if looks_back && self.store.funded_ms(asset, birth) >= Some(deadline_ms) {
+                self.store.note_refusal(asset);
+                return Some((asset, Shortage::Certain));
+            }
+            let claim = Claim { birth, need, deadline_ms };
+            let shortage = match self.home().free_for_line(asset) {
+                Some(free) => CutOff::new(self.store, asset, free).shortage(claim, looks_back),
+                None if looks_back => self.cut_off(asset).shortage_during_recall(claim),
+                None => None,
+            };
+            Some((asset, shortage?))
+        })
+    }
+
+    /// Has it wait until the home has more of an asset than this, or all rights.
+    pub fn await_rights(&mut self, asset: &'n str, free: i64) -> Decision<'n> {
+        self.home().probe((asset, -free.saturating_add(1)), 0)
+    }
+
+    /// The older places that keep it from an asset.
     pub fn places_in_the_way(&mut self, asset: &str) -> Vec<Birth> {
-        let free = self.home().free_for_line(asset).unwrap_or(0);
-        let fits = self.changes.iter().any(|it| it.0 == asset && it.1 >= -free);
-        let birth = self.birth.filter(|_| fits);
-        birth.map(|it| Line::new(self.store, asset).places_before(it)).unwrap_or_default()
+        self.birth.map(|it| Line::new(self.store, asset).places_before(it)).unwrap_or_default()
     }
 
     /// Takes a place for each asset that it lacks, and says whether there is any. Rights that branches have are recalled.
-    pub fn join_lines(&mut self) -> bool {
+    /// A root of format 7 names no deadline.
+    pub fn join_lines(&mut self, deadline_ms: Option<u64>) -> bool {
+        let Some(birth) = self.birth else { return false };
+        let has_place = |store: &mut S, asset| Line::new(store, asset).has_place(birth);
+        // The history knows of places of format 7 by the oldest, so each stays one.
+        let dated = Vec::from_iter(self.debits().filter(|&(asset, _)| {
+            History::new(self.store, asset).last_deadline(birth).is_some() || !has_place(self.store, asset)
+        }));
         let (changes, is_behind) = (self.changes, self.is_behind_others());
         let lacks = |change: &&Change<'n>| self.home().probe(**change, 0) != Decision::Done;
-        let Some(asset) = is_behind.or_else(|| Some(changes.iter().find(lacks)?.0)) else {
-            return false;
-        };
-        self.reserve_others(asset);
-        self.join_line(asset);
-        true
+        let short = is_behind.or_else(|| Some(changes.iter().find(lacks)?.0));
+        if let Some(asset) = short {
+            self.reserve_others(asset);
+            self.join_line(asset);
+        }
+        for (asset, _) in dated {
+            if let Some(deadline_ms) = deadline_ms.filter(|_| has_place(self.store, asset)) {
+                History::new(self.store, asset).add_deadline(birth, deadline_ms);
+            }
+        }
+        short.is_some()
     }
 
     /// Being short of one asset, takes a place for each other one that it lacks. It is as good as woken there, so
@@ -89,29 +125,47 @@ impl<'a, 'n, S: Store> Side<'a, 'n, S> {
         }
     }
 
-    /// Gives up its claims, since this deadline has come. Its places stay with a need of nothing, to say whether it was short then.
+    /// Gives up its claims, since this deadline has come. Its places stay with a need of nothing, so that their history is kept.
     pub fn end_wait(&mut self, deadline_ms: u64) {
         let Some(birth) = self.birth else { return };
-        for &(asset, _) in self.changes.iter().filter(|it| it.1 < 0) {
-            let Some((turn, _)) = Line::new(self.store, asset).find(birth) else { continue };
-            let funded_ms = self.store.funded_ms(asset, birth);
-            Line::new(self.store, asset).set(birth, 0, Some(Turn::Due));
-            if turn == Turn::Asleep || funded_ms >= Some(deadline_ms) {
-                self.store.note_funded(asset, birth, 0);
-            }
-            self.home().review_line(asset);
+        for (asset, _) in self.debits() {
+            self.end_claim(asset, birth, deadline_ms, Some(Turn::Due));
         }
     }
 
-    pub fn leave_lines(&mut self) {
+    /// Gives up its places, since its transaction has ended at this time.
+    pub fn leave_lines(&mut self, ended_ms: u64) {
         let Some(birth) = self.birth else { return };
-        for &(asset, change) in self.changes.iter().filter(|it| it.1 < 0) {
-            if self.store.account(asset).has_line() && Line::new(self.store, asset).has_place(birth)
-            {
-                Line::new(self.store, asset).set(birth, change.unsigned_abs(), None);
-                self.home().review_line(asset);
-            }
+        for (asset, _) in self.debits() {
+            self.end_claim(asset, birth, ended_ms, None);
+            let mut history = History::new(self.store, asset);
+            history.forget(birth);
+            history.sweep();
         }
+    }
+
+    fn end_claim(&mut self, asset: &str, birth: Birth, ended_ms: u64, next: Option<Turn>) {
+        let has_line = self.store.account(asset).has_line();
+        let place = has_line.then(|| Line::new(self.store, asset).find(birth));
+        let Some((turn, need)) = place.flatten() else { return };
+        if turn != Turn::Unsure && need > 0 {
+            // The root's clock may be ahead.
+            let ended_ms = ended_ms.min(self.store.now_ms());
+            let at_ms = self.cut_off(asset).end_of_claim(birth, need, ended_ms);
+            History::new(self.store, asset).note_departure(birth, need, at_ms);
+        }
+        Line::new(self.store, asset).set(birth, 0, next);
+        self.home().review_line(asset);
+    }
+
+    /// What it needs of each asset.
+    fn debits(&self) -> impl Iterator<Item = (&'n str, u64)> + use<'a, 'n, S> {
+        self.changes.iter().filter(|it| it.1 < 0).map(|it| (it.0, it.1.unsigned_abs()))
+    }
+
+    fn cut_off<'s>(&'s mut self, asset: &'s str) -> CutOff<'s, S> {
+        let free = self.home().free_here(asset);
+        CutOff::new(self.store, asset, free)
     }
 
     fn home(&mut self) -> Home<'_, S> {

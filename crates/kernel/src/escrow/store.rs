@@ -5,6 +5,7 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use super::account::Account;
+use super::history::{Key, Table};
 use super::line::{Birth, Subtotal, Turn};
 use super::message::{Changes, Message};
 use super::shares::{Share, Shares};
@@ -85,13 +86,19 @@ pub(crate) trait Store {
     fn set_place(&mut self, asset: &str, turn: Turn, birth: Birth, need: Option<u64>);
     /// Has the change in a place that is asleep go on.
     fn wake_place(&mut self, asset: &str, birth: Birth);
-    /// Notes that funds have just made a place due.
-    fn note_funded(&mut self, _asset: &str, _birth: Birth, _need: u64) {}
-    /// Notes that funds come which were decided on earlier. They may have been enough for places that later ones have made due.
-    fn date_funds(&mut self, _asset: &str) {}
-    /// When that was, if it is still due.
+    /// Has [`Home::resume_line`](super::Home::resume_line) called in a later step.
+    fn review_later(&mut self, asset: &str);
+    /// When funds made a place due, if that was in format 7.
     fn funded_ms(&self, _asset: &str, _birth: Birth) -> Option<u64> {
         None
+    }
+    /// The rows of a table of an asset's history, from this key on.
+    fn history(&self, asset: &str, table: Table, from: Key) -> impl Iterator<Item = (Key, i128)>;
+    /// Writes or removes one.
+    fn set_history(&mut self, asset: &str, table: Table, key: Key, amount: Option<i128>);
+    /// How much of an asset other transactions have reserved here.
+    fn reserved(&mut self, _asset: &str) -> u64 {
+        0
     }
     /// What the places that are due need together.
     fn total_due(&self, asset: &str) -> u128;
@@ -120,6 +127,10 @@ pub(crate) trait Store {
 
     /// The batch's time.
     fn now_ms(&self) -> u64;
+    /// When this step's changes were decided on.
+    fn decided_ms(&self) -> u64 {
+        self.now_ms()
+    }
     /// How many kernels there are.
     fn kernels(&self) -> u32;
     /// How many messages wait for this part's vat.

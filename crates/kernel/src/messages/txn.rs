@@ -298,6 +298,17 @@ pub(crate) struct Need {
     pub changes: Vec<(String, i64)>,
 }
 
+/// What a transaction does in a party's lines.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Move {
+    /// It waits until this deadline, which format 7 does not name.
+    Join(Option<Time>),
+    /// This deadline has come, and the transaction has yet to hear how it stood then.
+    End(Time),
+    /// It has ended at this time.
+    Leave(Time),
+}
+
 /// What a transaction waits behind when it can only let go: a vat that takes no messages, or code that its kernel lacks.
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 pub(crate) struct Obstacle {
@@ -420,15 +431,17 @@ pub(crate) enum TxnMessage<'a> {
     Pressed(AttemptId),
     /// To the root: the sender's part waits for another transaction.
     Blocked(AttemptId),
-    /// To a party: take these places in its lines, as of that time.
+    /// What format 7 has for `ChangePlaces`.
     JoinLines(TxnId, Time, Need),
     LeaveLines(TxnId, Time, Need),
     /// To its own kernel: it is time to see whether it must let go, or its deadline has come.
     Check(TxnId),
     /// From a root to the kernel that has met a barrier. It is answered with a `Wake` once that has gone.
     Watch(TxnId, Barrier),
-    /// To a party: the deadline of these places has come, which is the second time.
-    EndWait(TxnId, Time, Need, Time),
+    /// To a party: take or give up these places in its lines, which are as old as that time.
+    ChangePlaces(TxnId, Time, Need, Move),
+    /// To a party, from itself: go on with the line of this asset.
+    ResumeLine(ActorId, String),
     /// To the kernel of a lane: see what the root that blocks it waits for.
     Search(Box<Search>),
 
@@ -481,8 +494,9 @@ impl fmt::Display for TxnMessage<'_> {
             Self::Awaited(_) => out.write_str("another waits for this one"),
             Self::Pressed(_) => out.write_str("an older one waits for this one"),
             Self::Blocked(_) => out.write_str("this one waits for another"),
-            Self::JoinLines(.., need) => write!(out, "wait for funds at {}", need.party),
-            Self::LeaveLines(.., need) | Self::EndWait(_, _, need, _) => {
+            Self::JoinLines(.., need) | Self::ChangePlaces(.., need, Move::Join(_)) => write!(out, "wait for funds at {}", need.party),
+            Self::ResumeLine(party, _) => write!(out, "go on with a line at {party}"),
+            Self::LeaveLines(.., need) | Self::ChangePlaces(.., need, _) => {
                 write!(out, "wait no longer at {}", need.party)
             }
             Self::Watch(..) => out.write_str("say when the way is clear"),

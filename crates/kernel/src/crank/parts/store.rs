@@ -14,7 +14,7 @@ use crate::crank::Crank;
 use crate::crank::transfers::transaction::transaction_of;
 use crate::crank::writer::Writer;
 use crate::escrow::{
-    Account, Birth, Change, Heard, Message, Page, Share, Shares, Status, Store, Subtotal, Ticket,
+    Account, Birth, Change, Heard, HistoryKey, HistoryTable, Message, Page, Share, Shares, Status, Store, Subtotal, Ticket,
     Turn,
 };
 use crate::messages::message::{self, Body, Lane, Letter, Manner, Sender};
@@ -26,21 +26,21 @@ use crate::parts::rows::{
 use crate::parts::{ESCROW, to_cbor, wire};
 use crate::streams::parcel::Frame;
 use crate::txn::locks::Item;
-use crate::{DeliveryId, Fault, KernelId, Source, Time};
+use crate::{ActorId, DeliveryId, Fault, KernelId, Source, Time};
 
 /// In a ticket, this stands in a call's place if it is a transaction that waits.
 pub(in crate::crank) const FOR_TRANSACTION: CallId = CallId(u32::MAX);
 
 /// The first byte of a subtotal's key. No asset's name has it.
 const SUBTOTAL: u8 = 0xff;
+/// Nor has any this or a higher one. The tables of the history count from it.
+const HISTORY: u8 = 0xf8;
 
 /// How the keys of the waits for the end of a merge or a recovery begin. No asset's name begins so.
 const FOR_WHOLE: u8 = 0xff;
 /// A checksum takes one unit of fuel for so many bytes.
 const CHECKED_BYTES_PER_FUEL: usize = 2;
 const TICKET_BYTES: usize = 12;
-/// A credit looks at so many of the places that are due. They are the oldest, and so the first to get it.
-const REDATED_MAX: usize = 64;
 
 /// The row of a place in a line.
 #[derive(Serialize, Deserialize)]
@@ -48,7 +48,7 @@ struct Place {
     need: u64,
     /// While it is asleep: the crank in which it began to be. A place of format 6 has none, and needs no wake.
     asleep_since: Option<DeliveryId>,
-    /// While it is due: when funds have made it so, if they have.
+    /// When funds made it due, if that was in format 7.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     funded_ms: Option<u64>,
 }
@@ -100,12 +100,6 @@ impl<'w, 'a, 'k> PartStore<'w, 'a, 'k> {
         Vec::from_iter(places)
             .into_iter()
             .for_each(|(birth, place)| self.wake_sleeper(birth, place));
-    }
-
-    /// When this crank's changes have happened.
-    fn decided_ms(&self) -> u64 {
-        let decided = self.writer.crank.work.scope.run.decided;
-        decided.map_or(u64::MAX, |it| it.0).min(self.now_ms())
     }
 
     fn wake_sleeper(&mut self, birth: Birth, place: Place) {
@@ -359,7 +353,9 @@ impl Store for PartStore<'_, '_, '_> {
 
     fn set_place(&mut self, asset: &str, turn: Turn, birth: Birth, need: Option<u64>) {
         let asleep_since = (turn == Turn::Asleep).then_some(self.writer.crank.id);
-        let place = need.map(|need| Place { need, asleep_since, funded_ms: None });
+        let has_ended = turn == Turn::Due && need == Some(0);
+        let funded_ms = has_ended.then(|| self.funded_ms(asset, birth)).flatten();
+        let place = need.map(|need| Place { need, asleep_since, funded_ms });
         self.put_value(LINES, &place_key(asset, turn, birth), place.as_ref());
     }
 
@@ -368,18 +364,32 @@ impl Store for PartStore<'_, '_, '_> {
         self.checked(place).flatten().into_iter().for_each(|it| self.wake_sleeper(birth, it));
     }
 
-    fn note_funded(&mut self, asset: &str, birth: Birth, need: u64) {
-        let place = Place { need, asleep_since: None, funded_ms: Some(self.decided_ms()) };
-        self.put_value(LINES, &place_key(asset, Turn::Due, birth), Some(&place));
+    fn review_later(&mut self, asset: &str) {
+        let Writer { crank, actor, name, .. } = self.writer;
+        let home = ActorId::new(actor.actor_type, actor.id);
+        crank.send_at_commit(crank.id, name.vat(), &TxnMessage::ResumeLine(home, asset.into()));
     }
 
-    fn date_funds(&mut self, asset: &str) {
-        let due = self.places(asset, Turn::Due, Birth::default()).take(REDATED_MAX);
-        for (birth, need) in Vec::from_iter(due) {
-            if self.funded_ms(asset, birth) > Some(self.decided_ms()) {
-                self.note_funded(asset, birth, need);
-            }
-        }
+    fn history(
+        &self,
+        asset: &str,
+        table: HistoryTable,
+        from: HistoryKey,
+    ) -> impl Iterator<Item = (HistoryKey, i128)> {
+        let first = history_key(asset, table, from);
+        self.scan((DUE, &first, first.len() - size_of::<HistoryKey>()), |key, row| {
+            let (high, low) = read_value::<(i64, u64)>(row)?;
+            Ok((last_words(key)?, i128::from(high) << 64 | i128::from(low)))
+        })
+    }
+
+    fn set_history(&mut self, asset: &str, table: HistoryTable, key: HistoryKey, amount: Option<i128>) {
+        let halves = amount.map(|it| ((it >> 64) as i64, it as u64));
+        self.put_value(DUE, &history_key(asset, table, key), halves.as_ref());
+    }
+
+    fn reserved(&mut self, asset: &str) -> u64 {
+        self.writer.crank.set_aside_by_others(self.writer.name, (asset, -1))
     }
 
     fn funded_ms(&self, asset: &str, birth: Birth) -> Option<u64> {
@@ -449,6 +459,11 @@ impl Store for PartStore<'_, '_, '_> {
         self.writer.crank.state.head.time.0
     }
 
+    fn decided_ms(&self) -> u64 {
+        let decided = self.writer.crank.work.scope.run.decided;
+        decided.map_or(u64::MAX, |it| it.0).min(self.now_ms())
+    }
+
     #[inline]
     fn kernels(&self) -> u32 {
         self.writer.crank.state.mail.slots.kernels
@@ -478,11 +493,20 @@ fn place_key(asset: &str, turn: Turn, Birth { at_ms, task, vat }: Birth) -> Key 
     key
 }
 
+fn history_key(asset: &str, table: HistoryTable, words: HistoryKey) -> Key {
+    let mut key = key_of(&[HISTORY + table as u8], asset);
+    key.extend_from_slice(words.map(u64::to_be_bytes).as_flattened());
+    key
+}
+
 fn birth_in(place_key: &[u8]) -> Result<Birth, Fault> {
-    let (words, _) =
-        place_key.last_chunk::<{ size_of::<Birth>() }>().ok_or_else(damaged)?.as_chunks();
-    let [at_ms, task, vat] = [0, 1, 2].map(|at| u64::from_be_bytes(words[at]));
+    let [at_ms, task, vat] = last_words(place_key)?;
     Ok(Birth { at_ms, task, vat })
+}
+
+fn last_words<const N: usize>(key: &[u8]) -> Result<[u64; N], Fault> {
+    let (_, words) = key.as_rchunks();
+    Ok(words.last_chunk().ok_or_else(damaged)?.map(u64::from_be_bytes))
 }
 
 fn ticket_of(key: &[u8]) -> Result<Ticket, Fault> {

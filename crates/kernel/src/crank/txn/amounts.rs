@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::actors::ActorName;
 use crate::api::id::TaskId;
-use crate::api::rules::EFFECT_FUEL;
+use crate::api::rules::{CALL_BYTES, EFFECT_FUEL, SIDE_BY_SIDE_BYTES_MAX};
 use crate::collections::encoding::{append, decode, encode};
 use crate::crank::Crank;
 use crate::crank::parts::asks::{
@@ -27,7 +27,7 @@ use crate::crank::transfers::asks::check_consent;
 use crate::crank::txn::events::Publication;
 use crate::crank::writer::Writer;
 use crate::escrow::{
-    Action, Aim, AskHome, Birth, Branch, Change, Decision, Message, Refusal, Request, Store,
+    Action, Aim, AskHome, Birth, Branch, Change, Decision, Message, Refusal, Request, Shortage, Store,
     is_predecessors, note_undo, objection_to_destroy, own_all,
 };
 use crate::guest::Halt;
@@ -59,23 +59,24 @@ pub(super) enum Lines {
     Passes,
     /// It may take only what is left after the older places, and waits otherwise.
     Waits,
-    /// The same, but a refusal is its answer. If it has waited for the asset in this place of its changes, that must have come before this time.
-    LastTry(Option<(usize, Time)>),
+    /// A last try of format 7, which names its deadline only to the party that was short.
+    OldLastTry(Option<(usize, Time)>),
+    /// This deadline has come, so a refusal is its answer.
+    LastTry(Time),
 }
 
 impl Lines {
-    pub fn until(
-        deadline: &Deadline,
-        now: Time,
-        party: Address<'_>,
-        changes: &[Change<'_>],
-    ) -> Self {
-        if now < deadline.at {
-            return Self::Waits;
+    pub fn until(deadline: &Deadline, now: Time) -> Self {
+        if now < deadline.at { Self::Waits } else { Self::LastTry(deadline.at) }
+    }
+
+    /// The deadline of a last try.
+    fn passed_deadline(self) -> Option<Time> {
+        match self {
+            Self::Passes | Self::Waits => None,
+            Self::OldLastTry(lacks) => Some(lacks.map_or(Time(u64::MAX), |it| it.1)),
+            Self::LastTry(deadline) => Some(deadline),
         }
-        let lacks = deadline.lacks.as_deref().filter(|_| deadline.party.address() == party);
-        let place = changes.iter().position(|it| Some(it.0) == lacks);
-        Self::LastTry(place.map(|place| (place, deadline.at)))
     }
 }
 
@@ -220,7 +221,16 @@ impl Writer<'_, '_> {
             method: ESCROW,
             argument,
         });
-        let outcomes = self.call_all(&Vec::from_iter(calls))?;
+        let (calls, mut outcomes) = (Vec::from_iter(calls), SmallVec::<[_; 2]>::new());
+        // More than go side by side would each take a round trip.
+        while let rest @ [_, ..] = &calls[outcomes.len()..] {
+            let mut bytes = 0;
+            let group = rest.iter().take_while(|it| {
+                bytes += it.argument.len() + CALL_BYTES;
+                bytes <= SIDE_BY_SIDE_BYTES_MAX
+            });
+            outcomes.extend(self.call_all(&rest[..group.count().max(1)])?);
+        }
         let successes =
             outcomes.into_iter().collect::<Result<Vec<_>, _>>().map_err(Halt::failure)?;
         let rulings: Option<Vec<Ruling>> = successes.iter().map(|it| decode(&it.result)).collect();
@@ -425,6 +435,12 @@ impl Writer<'_, '_> {
     }
 
     fn make_changes(&mut self, changes: &[Change<'_>], manner: Manner<'_>) -> Result<Tried, Halt> {
+        let record = &self.crank.work.scope.record;
+        let has_waited = record.terms.lessons.in_line_since.is_some();
+        // The line's history would take the earlier changes of this run for others'.
+        if manner.lines.passed_deadline().is_some() && has_waited && !record.takes_locks {
+            return Err(self.crank.begin_locking());
+        }
         let mut part = Part::new(self).expect("its program has an escrow");
         let action = if manner.leaves_hold { Action::Hold } else { Action::Apply };
         let tried = part.attempt(action, changes, manner);
@@ -467,14 +483,15 @@ impl Writer<'_, '_> {
             shortfalls.push((asset, hold.shortfall(sum)));
         }
         let opens = manner.leaves_hold && self.crank.work.scope.record.holds.left_at().is_none();
-        let action = if opens { Action::Hold } else { Action::Reserve };
         if opens || shortfalls.iter().any(|it| it.1 != 0) {
             let (name, ticket) = (self.name, self.crank.state.head.number + 1);
             let tried = self.crank.apart(|crank| {
                 crank.with_part(name, TaskId(ticket), |part| {
-                    let tried = part.attempt(action, &shortfalls, manner);
-                    if let Ok(Decision::Wait(change)) = tried {
-                        part.store().add_waiter(change, FOR_TRANSACTION);
+                    let tried = part.attempt(Action::Reserve, &shortfalls, manner);
+                    match tried {
+                        Ok(Decision::Wait(change)) => part.store().add_waiter(change, FOR_TRANSACTION),
+                        Ok(Decision::Done) if opens => part.home().open_hold(),
+                        _ => {}
                     }
                     tried
                 })
@@ -554,27 +571,52 @@ impl Part<'_, '_, '_> {
         changes: &[Change<'n>],
         manner: Manner<'_>,
     ) -> Decision<'n> {
-        if let (Lines::LastTry(Some((place, deadline))), Some(birth)) = (manner.lines, manner.birth)
-            // A redo's funds come at other times, and it recalls the refusals.
-            && !self.store().writer().crank.state.restores.is_redoing
-            && let Some(&(asset, ..0)) = changes.get(place)
-            && self.store().funded_ms(asset, birth).is_some_and(|ms| ms >= deadline.0)
-        {
-            self.store().note_refusal(asset);
-            return Decision::Refused(Refusal::Short(asset));
-        }
-        if let Some(asset) = self.side(changes, manner.birth).is_behind_others() {
-            if let Lines::LastTry(_) = manner.lines {
-                let places = self.side(changes, manner.birth).places_in_the_way(asset);
-                let writer = self.store().writer();
-                writer.crank.check_places(writer.name, &places);
+        if let Some(deadline) = manner.lines.passed_deadline() {
+            if let Some(decision) = self.refuse_last_try(changes, manner.birth, deadline) {
+                return decision;
             }
+        } else if let Some(asset) = self.side(changes, manner.birth).is_behind_others() {
             return Decision::Refused(Refusal::Short(asset));
         }
         let writer = self.store().writer();
         let (record, now) = (&writer.crank.work.scope.record, writer.crank.state.head.time);
         let waited_ms = now.0.saturating_sub(record.terms.now.0);
         self.home().attempt(Request { action, changes, wants: manner.wants, waited_ms })
+    }
+
+    /// Gives nothing if the lines let it through. It interrupts the run if the answer is not certain yet.
+    fn refuse_last_try<'n>(
+        &mut self,
+        changes: &[Change<'n>],
+        birth: Option<Birth>,
+        deadline: Time,
+    ) -> Option<Decision<'n>> {
+        // A redo's funds come at other times, and it recalls the refusals.
+        let looks_back = !self.store().writer().crank.state.restores.is_redoing;
+        let Some((asset, shortage)) = self.side(changes, birth).shortage_at(deadline.0, looks_back)
+        else {
+            // It passes places that look short, so the credits that are on their way to those must come first.
+            let is_interrupted = self.store().writer().crank.work.scope.is_interrupted();
+            let asset = changes.first().filter(|_| is_interrupted)?.0;
+            return Some(Decision::Refused(Refusal::Short(asset)));
+        };
+        match shortage {
+            Shortage::Certain => {}
+            Shortage::BehindOthers => {
+                let places = self.side(changes, birth).places_in_the_way(asset);
+                let writer = self.store().writer();
+                writer.crank.check_places(writer.name, &places);
+            }
+            Shortage::BehindDebits => {
+                let Writer { crank, name, .. } = self.store().writer();
+                let lock = Lock::of(name, Item::Asset(asset));
+                _ = crank.pass_lock(lock, Mode::Exclusive, name.vat());
+            }
+            Shortage::BehindRecall(free) => {
+                return Some(self.side(changes, birth).await_rights(asset, free));
+            }
+        }
+        Some(Decision::Refused(Refusal::Short(asset)))
     }
 }
 
@@ -611,8 +653,12 @@ impl Crank<'_> {
         let scope = &mut self.work.scope;
         let (mut holds, sums) =
             (mem::take(&mut scope.record.holds), mem::take(&mut scope.run.sums));
-        if holds.left_at().is_none() {
-            self.end_holds(&holds, &sums)?;
+        match holds.left_at() {
+            None => self.end_holds(&holds, &sums)?,
+            Some(home) => {
+                let debits = holds.iter().filter(|it| it.2.lowest < 0).map(|it| (it.1, it.2.lowest));
+                self.with_part(home, TaskId(0), |part| debits.for_each(|it| part.home().keep_hold(it)))?;
+            }
         }
         holds.clear();
         self.work.scope.record.holds = holds;

@@ -6,9 +6,8 @@
 use crank_abi::{Caller, Envelope, FUEL_FACTOR_MAX};
 
 use crate::crank::Crank;
-use crate::crank::txn::transfer::Move;
 use crate::messages::message::{Letter, Manner, Message, Start, not_a_letter};
-use crate::messages::txn::{
+use crate::messages::txn::{Move, 
     AttemptId, Calls, Commit, Obstacle, Replies, Setback, Terms, Thread, TxnId, TxnMessage,
 };
 use crate::txn::record::{Record, Strife, Wait};
@@ -76,14 +75,15 @@ impl Crank<'_> {
             TxnMessage::Pressed(id) => self.take_strife(sender, id, false),
             TxnMessage::Blocked(id) => self.take_strife(sender, id, true),
             TxnMessage::JoinLines(txn, since, need) => {
-                self.change_places((txn, since), &need, Move::Join)
+                self.change_places((txn, since), &need, Move::Join(None))
             }
             TxnMessage::LeaveLines(txn, since, need) => {
-                self.change_places((txn, since), &need, Move::Leave)
+                self.change_places((txn, since), &need, Move::Leave(self.state.head.time))
             }
-            TxnMessage::EndWait(txn, since, need, deadline) => {
-                self.change_places((txn, since), &need, Move::End(deadline))
+            TxnMessage::ChangePlaces(txn, since, need, change) => {
+                self.change_places((txn, since), &need, change)
             }
+            TxnMessage::ResumeLine(party, asset) => self.resume_line(&party, &asset),
             TxnMessage::Search(search) => self.take_search(search),
             TxnMessage::Check(txn) => self.check(txn),
         }

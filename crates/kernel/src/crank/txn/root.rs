@@ -17,7 +17,7 @@ use crate::crank::writer::Writer;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Body, Handle, Manner, Message, Sender, Start, Waiter};
 use crate::messages::txn::{
-    Barrier, Commit, Deadline, Obstacle, Placing, Setback, TxnId, TxnMessage, side_vat,
+    Barrier, Commit, Deadline, Move, Obstacle, Placing, Setback, TxnId, TxnMessage, side_vat,
 };
 use crate::tasks::task::Task;
 use crate::tasks::undo::Status;
@@ -288,7 +288,8 @@ impl Crank<'_> {
         }
         for need in root.needs {
             if let Some(vat) = self.state.apps.vat_of(need.party.address()) {
-                self.signal(vat, &TxnMessage::LeaveLines(txn, since.unwrap_or_default(), need))?;
+                let (since, leave) = (since.unwrap_or_default(), Move::Leave(self.state.head.time));
+                self.signal(vat, &TxnMessage::ChangePlaces(txn, since, need, leave))?;
             }
         }
         Ok(())
@@ -342,7 +343,7 @@ impl Crank<'_> {
             let since = lessons.in_line_since.unwrap_or_default();
             for (need, deadline) in root.take_ended_needs(self.state.head.time) {
                 let Some(vat) = self.state.apps.vat_of(need.party.address()) else { continue };
-                self.signal(vat, &TxnMessage::EndWait(txn, since, need, deadline))?;
+                self.signal(vat, &TxnMessage::ChangePlaces(txn, since, need, Move::End(deadline)))?;
             }
         }
         let mut keep_deadline = |deadline: &Deadline| {
@@ -408,7 +409,8 @@ impl Crank<'_> {
                 let since = *lessons.in_line_since.get_or_insert(self.state.head.time);
                 for need in needs {
                     let Some(vat) = self.state.apps.vat_of(need.party.address()) else { continue };
-                    self.signal(vat, &TxnMessage::JoinLines(txn, since, need.clone()))?;
+                    let join = Move::Join(Some(at));
+                    self.signal(vat, &TxnMessage::ChangePlaces(txn, since, need.clone(), join))?;
                     root.add_need(need, at);
                 }
             }

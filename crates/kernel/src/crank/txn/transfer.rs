@@ -12,12 +12,13 @@ use crate::api::id::TaskId;
 use crate::api::rules::{EFFECT_FUEL, LAST_TRY_MS};
 use crate::collections::encoding::append;
 use crate::crank::Crank;
+use crate::crank::parts::asks::check_asset;
 use crate::crank::txn::amounts::{Asker, HomeChange, Lines, Ruling};
 use crate::crank::txn::calls::actor_id;
 use crate::crank::writer::Writer;
 use crate::escrow::{Birth, Change, Party, Refusal, borrow_all};
 use crate::guest::Halt;
-use crate::messages::txn::{Deadline, Need, Placing, Setback, TxnId, TxnMessage};
+use crate::messages::txn::{Deadline, Move, Need, Placing, Setback, TxnId, TxnMessage};
 use crate::txn::locks::{Item, Lock, Mode};
 use crate::txn::record::Record;
 use crate::txn::scope::Scope;
@@ -31,15 +32,6 @@ pub(in crate::crank) enum Outcome {
     Refused(ActorId, Option<Refusal>),
     /// This party had not answered by the deadline.
     Late(ActorId),
-}
-
-/// What a transaction does in a party's lines.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Move {
-    Join,
-    /// This deadline has come, and the transaction has yet to hear how it stood then.
-    End(Time),
-    Leave,
 }
 
 impl Writer<'_, '_> {
@@ -107,8 +99,7 @@ impl Writer<'_, '_> {
         }
         let asks = parties.iter().map(|party| {
             let changes = borrow_all(&party.changes);
-            let until = |deadline| Lines::until(deadline, now, address_of(party), &changes);
-            let lines = deadline.as_ref().map_or(Lines::Passes, until);
+            let lines = deadline.as_ref().map_or(Lines::Passes, |it| Lines::until(it, now));
             (
                 address_of(party),
                 HomeChange { changes, asker: asker(party), lines, is_undoable: true },
@@ -146,7 +137,7 @@ impl Writer<'_, '_> {
         let home = Address { id: home_id(self.actor.id), ..self.actor };
         let deadline =
             self.deadline(Time(deadline_ms), home, changes.iter().map(|it| (home, *it)))?;
-        let lines = Lines::until(&deadline, self.crank.work.scope.record.terms.now, home, changes);
+        let lines = Lines::until(&deadline, self.crank.work.scope.record.terms.now);
         let ruling =
             self.ask_home_now(changes, None, (lines, kind == ChangeKind::ApplyUndoable))?;
         match ruling {
@@ -272,16 +263,8 @@ impl Crank<'_> {
         need: &Need,
         change: Move,
     ) -> Result<(), Fault> {
-        let party = need.party.address();
-        let is_valid = party.id.len() <= NAME_BYTES_MAX
-            && home_id(party.id) == party.id
-            && need.changes.iter().all(|it| crate::crank::parts::asks::check_asset(&it.0).is_ok());
-        let vat = self
-            .state
-            .apps
-            .vat_of(party)
-            .filter(|it| is_valid && self.kernel_of(*it) == self.state.id);
-        let Some(name) = &vat.map(|vat| ActorName::new(vat, party)) else { return Ok(()) };
+        let is_valid = need.changes.iter().all(|it| check_asset(&it.0).is_ok());
+        let Some(name) = &self.own_home(&need.party).filter(|_| is_valid) else { return Ok(()) };
         let changes = &borrow_all(&need.changes);
         let birth = Some(birth_of(txn, since));
         // Another's commit would overwrite a new place. The transaction then runs again, and waits for that lock.
@@ -290,20 +273,36 @@ impl Crank<'_> {
         let sleeps = self.with_part(name, TaskId(0), |part| {
             let mut side = part.side(changes, birth);
             match change {
-                Move::Join => return may_join && side.join_lines(),
+                Move::Join(deadline) => return may_join && side.join_lines(deadline.map(|it| it.0)),
                 Move::End(deadline) => side.end_wait(deadline.0),
-                Move::Leave => side.leave_lines(),
+                Move::Leave(ended) => side.leave_lines(ended.0),
             }
             false
         })? == Some(true);
         // A refusal is no answer here, so nothing need be asked of other roots.
         self.work.scope.run.interrupt = None;
         self.commit_effects()?;
-        if change == Move::Join && !sleeps {
+        if matches!(change, Move::Join(_)) && !sleeps {
             self.signal(txn.vat, &TxnMessage::Wake(txn))
         } else {
             Ok(())
         }
+    }
+
+    /// Goes on with what one step could not finish in a line.
+    pub(super) fn resume_line(&mut self, party: &ActorId, asset: &str) -> Result<(), Fault> {
+        if let Some(name) = &self.own_home(party).filter(|_| check_asset(asset).is_ok()) {
+            self.with_part(name, TaskId(0), |part| part.home().resume_line(asset))?;
+        }
+        self.commit_effects()
+    }
+
+    /// The name of a party, if it is a home on this kernel.
+    fn own_home(&self, party: &ActorId) -> Option<ActorName> {
+        let party = party.address();
+        let is_valid = party.id.len() <= NAME_BYTES_MAX && home_id(party.id) == party.id;
+        let vat = self.state.apps.vat_of(party)?;
+        (is_valid && self.kernel_of(vat) == self.state.id).then(|| ActorName::new(vat, party))
     }
 }
 

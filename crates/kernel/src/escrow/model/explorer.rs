@@ -186,7 +186,7 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
                 match step {
                     Step::Retry(_) => self.try_patient(world, part, amounts, number),
                     _ => self.at_side(world, &borrow_all(&changes_of(amounts)), number, |it| {
-                        it.leave_lines()
+                        it.leave_lines(0)
                     }),
                 }
             }
@@ -313,7 +313,7 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
                 (None, Some(place_of(asset)))
             }
             decision => {
-                self.at_side(world, changes, number, |it| it.leave_lines());
+                self.at_side(world, changes, number, |it| it.leave_lines(0));
                 if decision == Decision::Done {
                     self.note(Reached::Funded, had_lines && world.lines == Default::default());
                     world.accept(part, Action::Hold, amounts);

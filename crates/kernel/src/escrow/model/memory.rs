@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crate::escrow::account::Account;
+use crate::escrow::history::{Key, Table};
 use crate::escrow::line::{Birth, Subtotal, Turn};
 use crate::escrow::message::Message;
 use crate::escrow::shares::{Share, Shares};
@@ -159,6 +160,17 @@ impl<const PAGE_BYTES: usize> Store for Memory<PAGE_BYTES> {
     fn wake_place(&mut self, _: &str, birth: Birth) {
         self.woken.push(birth.task as u8);
     }
+
+    fn review_later(&mut self, _: &str) {
+        unreachable!("its lines are short");
+    }
+
+    /// Its changes have no last try.
+    fn history(&self, _: &str, _: Table, _: Key) -> impl Iterator<Item = (Key, i128)> {
+        std::iter::empty()
+    }
+
+    fn set_history(&mut self, _: &str, _: Table, _: Key, _: Option<i128>) {}
 
     fn total_due(&self, asset: &str) -> u128 {
         self.lines.due[place_of(asset)].into()

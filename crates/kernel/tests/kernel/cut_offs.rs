@@ -1,0 +1,158 @@
+//! Whether a waiter is paid depends only on the funds and the older places that there were by its deadline.
+
+use crank_kernel::{Command, KernelId};
+use deals_actors::Op::*;
+use deals_actors::Report;
+
+use crate::cluster::{Cluster, Ticket};
+use crate::deals::{call, firms, name, transfer};
+
+/// Starts a script in a transaction or a workflow, and lets it take its places.
+fn wait_in(cluster: &mut Cluster, id: &str, method: &str, op: deals_actors::Op) -> Ticket {
+    let ticket = cluster.start(&name(id), method, &[op]);
+    cluster.run_for(10);
+    ticket
+}
+
+#[track_caller]
+fn assert_ends(cluster: &mut Cluster, ticket: Ticket, words: &str) {
+    let lines = cluster.wait(ticket).result::<Report>().lines;
+    assert!(lines[0].contains(words), "{lines:?}");
+}
+
+/// Has a transaction keep so much of a firm's cash for some hundred batches, and then fail.
+fn begin_doomed_debit(cluster: &mut Cluster, root: &str, firm: &str, cash: i64) {
+    let mut script = vec![call(firm, &[Apply(-cash)])];
+    script.extend(vec![call(firm, &[]); 150]);
+    script.push(Fail);
+    cluster.begin_deal(root, &script);
+    cluster.run_for(10);
+}
+
+const MADE: &str = "made";
+const SHORT: &str = "too little cash";
+
+#[test]
+fn funds_wake_all_that_they_cover_though_the_first_do_not_come_back() {
+    let (mut cluster, [ada, paused]) = firms(2, [0, 1]);
+    let later = cluster.time.0 + 60_000;
+    (0..200).for_each(|_| _ = cluster.begin_deal(&paused, &[transfer(&ada, &paused, 101, Some(later))]));
+    cluster.drain();
+    let young = wait_in(&mut cluster, &ada, "run", ApplyUntil(-1, later));
+    cluster.order_for_firm(&paused, Command::Pause);
+    cluster.deal(&ada, &[Apply(1_000_000)]);
+    cluster.drain();
+    assert!(!cluster.fate(young).is_open());
+    assert_ends(&mut cluster, young, MADE);
+}
+
+#[test]
+fn late_funds_pay_nobody_however_many_wait() {
+    let (mut cluster, [ada, deal]) = firms(2, [0, 1]);
+    let due = cluster.time.0 + 1000;
+    let script = [call(&ada, &[ApplyUntil(-101, due)])];
+    let all = Vec::from_iter((0..200).map(|_| cluster.begin_deal(&deal, &script)));
+    cluster.drain();
+    cluster.network.cut_off = Some(KernelId(1));
+    cluster.time.0 = due + 100;
+    cluster.deal(&ada, &[Apply(1_000_000)]);
+    cluster.network.cut_off = None;
+    all.into_iter().for_each(|it| assert_ends(&mut cluster, it, SHORT));
+}
+
+#[test]
+fn an_older_place_counts_if_it_was_there_at_the_deadline() {
+    for (older_ms, words) in [(500, MADE), (1500, SHORT)] {
+        let (mut cluster, [ada, deal]) = firms(2, [0, 1]);
+        let start = cluster.time.0;
+        wait_in(&mut cluster, &ada, "run", ApplyUntil(-500, start + older_ms));
+        let young = wait_in(&mut cluster, &deal, "run", call(&ada, &[ApplyUntil(-10, start + 1000)]));
+        cluster.network.cut_off = Some(KernelId(1));
+        cluster.time.0 += 2000;
+        cluster.run_for(10);
+        cluster.network.cut_off = None;
+        assert_ends(&mut cluster, young, words);
+    }
+}
+
+#[test]
+fn one_that_was_short_at_an_earlier_deadline_does_not_though_its_root_is_away() {
+    for (older, late_deposit) in [(-500, 0), (-105, 5)] {
+        let (mut cluster, [ada, deal]) = firms(2, [0, 1]);
+        let start = cluster.time.0;
+        let old = wait_in(&mut cluster, &deal, "run", call(&ada, &[ApplyUntil(older, start + 100)]));
+        let young = wait_in(&mut cluster, &ada, "run", ApplyUntil(-10, start + 300));
+        cluster.network.cut_off = Some(KernelId(1));
+        cluster.run_for(150);
+        (late_deposit > 0).then(|| cluster.deal(&ada, &[Apply(late_deposit)]));
+        cluster.run_for(200);
+        cluster.network.cut_off = None;
+        assert_ends(&mut cluster, young, MADE);
+        assert_ends(&mut cluster, old, SHORT);
+    }
+}
+
+#[test]
+fn a_transfer_behind_one_with_the_same_deadline_is_short_and_not_late() {
+    for (method, homes) in [("run", [0, 0, 0]), ("run", [0, 1, 2]), ("work", [0, 1, 0])] {
+        let (mut cluster, [ada, bob, deal]) = firms(3, homes);
+        let due = Some(cluster.time.0 + 100);
+        let both = [500, 10].map(|it| wait_in(&mut cluster, &deal, method, transfer(&ada, &bob, it, due)));
+        cluster.run_for(200);
+        both.into_iter().for_each(|it| assert_ends(&mut cluster, it, SHORT));
+    }
+}
+
+#[test]
+fn a_debit_that_fails_does_not_count_and_nor_does_a_late_deposit() {
+    for (method, cash, words) in [("run", 100, MADE), ("work", 100, MADE), ("run", 110, SHORT)] {
+        let (mut cluster, [ada, deal]) = firms(2, [0, 1]);
+        begin_doomed_debit(&mut cluster, &deal, &ada, 50);
+        let due = cluster.time.0 + 30;
+        let waiter = wait_in(&mut cluster, &ada, method, ApplyUntil(-cash, due));
+        cluster.run_for(40);
+        cluster.deal(&ada, &[Apply(if words == MADE { 50 } else { 10 })]);
+        assert_ends(&mut cluster, waiter, words);
+    }
+}
+
+#[test]
+fn nor_does_it_count_behind_an_older_waiter() {
+    let (mut cluster, [ada, deal]) = firms(2, [0, 1]);
+    begin_doomed_debit(&mut cluster, &deal, &ada, 30);
+    let now = cluster.time.0;
+    let both = [ApplyUntil(-80, now + 60_000), ApplyUntil(-20, now + 50)]
+        .map(|it| wait_in(&mut cluster, &ada, "run", it));
+    both.into_iter().for_each(|it| assert_ends(&mut cluster, it, MADE));
+}
+
+#[test]
+fn a_small_early_credit_does_not_make_a_late_deposit_timely() {
+    let (mut cluster, [teller, ada]) = firms(2, [0, 1]);
+    let due = cluster.time.0 + 200;
+    let waiter = wait_in(&mut cluster, &ada, "run", ApplyUntil(-150, due));
+    cluster.deal_with_late_commit(&teller, &ada, &[Apply(1)]);
+    cluster.run_for(300);
+    cluster.deal(&ada, &[Apply(50)]);
+    cluster.run_for(10);
+    cluster.free_links();
+    assert_ends(&mut cluster, waiter, SHORT);
+}
+
+#[test]
+fn timely_funds_pay_whatever_comes_and_goes_after_the_deadline() {
+    for splits in [false, true] {
+        let (mut cluster, [ada, deal]) = firms(2, [0, 1]);
+        splits.then(|| cluster.deal(&ada, &[Split]));
+        cluster.drain();
+        let script = [call(&ada, &[ApplyUntil(-150, cluster.time.0 + 1000)])];
+        let both = [(); 2].map(|()| cluster.begin_deal(&deal, &script));
+        cluster.drain();
+        cluster.network.cut_off = Some(KernelId(1));
+        cluster.deal(&ada, &[Apply(200)]);
+        cluster.time.0 += 2000;
+        _ = [70, -70].map(|it| cluster.deal(&ada, &[Apply(it)]));
+        cluster.network.cut_off = None;
+        both.into_iter().for_each(|it| assert_ends(&mut cluster, it, MADE));
+    }
+}
