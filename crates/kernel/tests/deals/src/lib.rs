@@ -41,6 +41,8 @@ pub enum Op {
     ApplyUntil(i64, u64),
     /// Moves cash between two firms, perhaps with a deadline. A refusal is only reported.
     Transfer(String, String, u64, Option<u64>),
+    /// Has a firm pay 1 to each of so many others, in one transfer. A refusal is only reported.
+    PayMany(String, u32),
     /// Calls a firm's transaction.
     Call(String, Vec<Op>),
     /// The same, and goes on if that fails.
@@ -233,6 +235,11 @@ async fn take(ctx: Context<Firm>, op: Op, report: &mut Report) -> Result<()> {
                 Some(deadline_ms) => transfer.until(deadline_ms).await,
                 None => transfer.await,
             };
+            report.lines.push(made.map_or_else(|why| why.to_string(), |()| "made".into()));
+        }
+        Op::PayMany(from, count) => {
+            let legs = (0..count).map(|to| Leg::new::<Firm>(&from, &to.to_string(), "cash", 1));
+            let made = ctx.transfer(legs).await;
             report.lines.push(made.map_or_else(|why| why.to_string(), |()| "made".into()));
         }
         Op::Call(id, script) => report.add(ctx.actor::<Firm>(&id).run(script).await?),
