@@ -66,8 +66,10 @@ impl<'a, S: Store> Line<'a, S> {
     /// Whether this amount is enough for a change and all older places, whether those have been woken or not.
     pub fn covers(&mut self, birth: Birth, need: u64, amount: i128) -> bool {
         let asleep = self.store.places(self.asset, Turn::Asleep, Birth::default());
-        let mut needs = [need].into_iter().chain(asleep.take_while(|it| it.0 < birth).map(|it| it.1));
-        let left = needs.try_fold(amount, |left, it| Some(left - i128::from(it)).filter(|it| *it >= 0));
+        let mut needs =
+            [need].into_iter().chain(asleep.take_while(|it| it.0 < birth).map(|it| it.1));
+        let left =
+            needs.try_fold(amount, |left, it| Some(left - i128::from(it)).filter(|it| *it >= 0));
         drop(needs);
         left.is_some_and(|left| self.leaves_enough(birth, 0, left.try_into().unwrap_or(i64::MAX)))
     }

@@ -41,7 +41,11 @@ impl<'a, 'n, S: Store> Side<'a, 'n, S> {
     }
 
     /// An asset that it cannot have now that this deadline has come, and why. Unless it `looks_back`, only the present counts.
-    pub fn shortage_at(&mut self, deadline_ms: u64, looks_back: bool) -> Option<(&'n str, Shortage)> {
+    pub fn shortage_at(
+        &mut self,
+        deadline_ms: u64,
+        looks_back: bool,
+    ) -> Option<(&'n str, Shortage)> {
         let birth = self.birth?;
         self.debits().find_map(|(asset, need)| {
             self.store.account(asset).has_line().then_some(())?;
@@ -77,7 +81,8 @@ impl<'a, 'n, S: Store> Side<'a, 'n, S> {
         let has_place = |store: &mut S, asset| Line::new(store, asset).has_place(birth);
         // The history knows of places of format 7 by the oldest, so each stays one.
         let dated = Vec::from_iter(self.debits().filter(|&(asset, _)| {
-            History::new(self.store, asset).last_deadline(birth).is_some() || !has_place(self.store, asset)
+            History::new(self.store, asset).last_deadline(birth).is_some()
+                || !has_place(self.store, asset)
         }));
         let (changes, is_behind) = (self.changes, self.is_behind_others());
         let lacks = |change: &&Change<'n>| self.home().probe(**change, 0) != Decision::Done;

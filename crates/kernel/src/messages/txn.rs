@@ -494,7 +494,9 @@ impl fmt::Display for TxnMessage<'_> {
             Self::Awaited(_) => out.write_str("another waits for this one"),
             Self::Pressed(_) => out.write_str("an older one waits for this one"),
             Self::Blocked(_) => out.write_str("this one waits for another"),
-            Self::JoinLines(.., need) | Self::ChangePlaces(.., need, Move::Join(_)) => write!(out, "wait for funds at {}", need.party),
+            Self::JoinLines(.., need) | Self::ChangePlaces(.., need, Move::Join(_)) => {
+                write!(out, "wait for funds at {}", need.party)
+            }
             Self::ResumeLine(party, _) => write!(out, "go on with a line at {party}"),
             Self::LeaveLines(.., need) | Self::ChangePlaces(.., need, _) => {
                 write!(out, "wait no longer at {}", need.party)

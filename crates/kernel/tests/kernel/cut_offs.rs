@@ -36,7 +36,9 @@ const SHORT: &str = "too little cash";
 fn funds_wake_all_that_they_cover_though_the_first_do_not_come_back() {
     let (mut cluster, [ada, paused]) = firms(2, [0, 1]);
     let later = cluster.time.0 + 60_000;
-    (0..200).for_each(|_| _ = cluster.begin_deal(&paused, &[transfer(&ada, &paused, 101, Some(later))]));
+    (0..200).for_each(|_| {
+        _ = cluster.begin_deal(&paused, &[transfer(&ada, &paused, 101, Some(later))])
+    });
     cluster.drain();
     let young = wait_in(&mut cluster, &ada, "run", ApplyUntil(-1, later));
     cluster.order_for_firm(&paused, Command::Pause);
@@ -66,7 +68,8 @@ fn an_older_place_counts_if_it_was_there_at_the_deadline() {
         let (mut cluster, [ada, deal]) = firms(2, [0, 1]);
         let start = cluster.time.0;
         wait_in(&mut cluster, &ada, "run", ApplyUntil(-500, start + older_ms));
-        let young = wait_in(&mut cluster, &deal, "run", call(&ada, &[ApplyUntil(-10, start + 1000)]));
+        let young =
+            wait_in(&mut cluster, &deal, "run", call(&ada, &[ApplyUntil(-10, start + 1000)]));
         cluster.network.cut_off = Some(KernelId(1));
         cluster.time.0 += 2000;
         cluster.run_for(10);
@@ -80,12 +83,14 @@ fn one_that_was_short_at_an_earlier_deadline_does_not_though_its_root_is_away() 
     for (older, late_deposit) in [(-500, 0), (-105, 5)] {
         let (mut cluster, [ada, deal]) = firms(2, [0, 1]);
         let start = cluster.time.0;
-        let old = wait_in(&mut cluster, &deal, "run", call(&ada, &[ApplyUntil(older, start + 100)]));
+        let old =
+            wait_in(&mut cluster, &deal, "run", call(&ada, &[ApplyUntil(older, start + 100)]));
         let young = wait_in(&mut cluster, &ada, "run", ApplyUntil(-10, start + 300));
         cluster.network.cut_off = Some(KernelId(1));
         cluster.run_for(150);
         (late_deposit > 0).then(|| cluster.deal(&ada, &[Apply(late_deposit)]));
         cluster.run_for(200);
+        assert!(!cluster.fate(young).is_open());
         cluster.network.cut_off = None;
         assert_ends(&mut cluster, young, MADE);
         assert_ends(&mut cluster, old, SHORT);
@@ -97,7 +102,8 @@ fn a_transfer_behind_one_with_the_same_deadline_is_short_and_not_late() {
     for (method, homes) in [("run", [0, 0, 0]), ("run", [0, 1, 2]), ("work", [0, 1, 0])] {
         let (mut cluster, [ada, bob, deal]) = firms(3, homes);
         let due = Some(cluster.time.0 + 100);
-        let both = [500, 10].map(|it| wait_in(&mut cluster, &deal, method, transfer(&ada, &bob, it, due)));
+        let both =
+            [500, 10].map(|it| wait_in(&mut cluster, &deal, method, transfer(&ada, &bob, it, due)));
         cluster.run_for(200);
         both.into_iter().for_each(|it| assert_ends(&mut cluster, it, SHORT));
     }

@@ -14,8 +14,8 @@ use crate::crank::Crank;
 use crate::crank::transfers::transaction::transaction_of;
 use crate::crank::writer::Writer;
 use crate::escrow::{
-    Account, Birth, Change, Heard, HistoryKey, HistoryTable, Message, Page, Share, Shares, Status, Store, Subtotal, Ticket,
-    Turn,
+    Account, Birth, Change, Heard, HistoryKey, HistoryTable, Message, Page, Share, Shares, Status,
+    Store, Subtotal, Ticket, Turn,
 };
 use crate::messages::message::{self, Body, Lane, Letter, Manner, Sender};
 use crate::messages::txn::{TxnMessage, side_vat};
@@ -383,7 +383,13 @@ impl Store for PartStore<'_, '_, '_> {
         })
     }
 
-    fn set_history(&mut self, asset: &str, table: HistoryTable, key: HistoryKey, amount: Option<i128>) {
+    fn set_history(
+        &mut self,
+        asset: &str,
+        table: HistoryTable,
+        key: HistoryKey,
+        amount: Option<i128>,
+    ) {
         let halves = amount.map(|it| ((it >> 64) as i64, it as u64));
         self.put_value(DUE, &history_key(asset, table, key), halves.as_ref());
     }

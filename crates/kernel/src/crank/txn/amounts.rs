@@ -27,8 +27,8 @@ use crate::crank::transfers::asks::check_consent;
 use crate::crank::txn::events::Publication;
 use crate::crank::writer::Writer;
 use crate::escrow::{
-    Action, Aim, AskHome, Birth, Branch, Change, Decision, Message, Refusal, Request, Shortage, Store,
-    is_predecessors, note_undo, objection_to_destroy, own_all,
+    Action, Aim, AskHome, Birth, Branch, Change, Decision, Message, Refusal, Request, Shortage,
+    Store, is_predecessors, note_undo, objection_to_destroy, own_all,
 };
 use crate::guest::Halt;
 use crate::messages::txn::{Deadline, Setback};
@@ -489,7 +489,9 @@ impl Writer<'_, '_> {
                 crank.with_part(name, TaskId(ticket), |part| {
                     let tried = part.attempt(Action::Reserve, &shortfalls, manner);
                     match tried {
-                        Ok(Decision::Wait(change)) => part.store().add_waiter(change, FOR_TRANSACTION),
+                        Ok(Decision::Wait(change)) => {
+                            part.store().add_waiter(change, FOR_TRANSACTION)
+                        }
                         Ok(Decision::Done) if opens => part.home().open_hold(),
                         _ => {}
                     }
@@ -656,8 +658,11 @@ impl Crank<'_> {
         match holds.left_at() {
             None => self.end_holds(&holds, &sums)?,
             Some(home) => {
-                let debits = holds.iter().filter(|it| it.2.lowest < 0).map(|it| (it.1, it.2.lowest));
-                self.with_part(home, TaskId(0), |part| debits.for_each(|it| part.home().keep_hold(it)))?;
+                let debits =
+                    holds.iter().filter(|it| it.2.lowest < 0).map(|it| (it.1, it.2.lowest));
+                self.with_part(home, TaskId(0), |part| {
+                    debits.for_each(|it| part.home().keep_hold(it))
+                })?;
             }
         }
         holds.clear();

@@ -7,8 +7,8 @@ use crank_abi::{Caller, Envelope, FUEL_FACTOR_MAX};
 
 use crate::crank::Crank;
 use crate::messages::message::{Letter, Manner, Message, Start, not_a_letter};
-use crate::messages::txn::{Move, 
-    AttemptId, Calls, Commit, Obstacle, Replies, Setback, Terms, Thread, TxnId, TxnMessage,
+use crate::messages::txn::{
+    AttemptId, Calls, Commit, Move, Obstacle, Replies, Setback, Terms, Thread, TxnId, TxnMessage,
 };
 use crate::txn::record::{Record, Strife, Wait};
 use crate::txn::tape::Entry;

@@ -86,7 +86,11 @@ impl Crank<'_> {
     }
 
     /// What parts have set aside of the rights that a change needs. That leaves out the record in the scope.
-    pub(in crate::crank) fn set_aside_by_others(&mut self, home: &ActorName, (asset, change): Change<'_>) -> u64 {
+    pub(in crate::crank) fn set_aside_by_others(
+        &mut self,
+        home: &ActorName,
+        (asset, change): Change<'_>,
+    ) -> u64 {
         let (txns, mut sum) = (&self.state.txns, 0_u64);
         for holder in txns.locks.unordered_holders(Lock::of(home, Item::Asset(asset))) {
             let held = txns.get(holder.txn).and_then(|record| {

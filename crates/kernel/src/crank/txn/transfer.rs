@@ -273,7 +273,9 @@ impl Crank<'_> {
         let sleeps = self.with_part(name, TaskId(0), |part| {
             let mut side = part.side(changes, birth);
             match change {
-                Move::Join(deadline) => return may_join && side.join_lines(deadline.map(|it| it.0)),
+                Move::Join(deadline) => {
+                    return may_join && side.join_lines(deadline.map(|it| it.0));
+                }
                 Move::End(deadline) => side.end_wait(deadline.0),
                 Move::Leave(ended) => side.leave_lines(ended.0),
             }
