@@ -14,7 +14,7 @@ A place in a line noted when the home had applied its funds. Freed holds and rig
 
 ## Fix
 
-`Commit` carries the root's time, and funds are dated by that. A credit also moves back the date of the 64 oldest places that later funds have made due, since it may have been enough alone. What was only held or lent has no date. A refusal for funds that came too late first flushes the open parts' roots, like any other.
+`Commit` carries the root's time, and funds are dated by that. [The line's history](../cut-offs.md) counts them for that time. A refusal for funds that came too late first flushes the open parts' roots, like any other.
 
 ## Test
 
@@ -22,4 +22,4 @@ A place in a line noted when the home had applied its funds. Freed holds and rig
 
 ## Cost
 
-Six bytes in each `Commit`. A change may be made with funds of which a part came after its deadline, if another part was decided before and arrived later.
+Six bytes in each `Commit`.
