@@ -11,6 +11,7 @@ use crate::collections::format_7;
 use crate::collections::prefetch::prefetch;
 use crate::messages::message::{Handle, Lane, Message, Waiter};
 use crate::messages::names::Names;
+use crate::messages::refusals::Locking;
 use crate::messages::txn::{Deadline, LogicalTime, Need, Terms, TxnId};
 use crate::txn::extensions::Extensions;
 use crate::txn::holds::Holds;
@@ -39,6 +40,9 @@ pub(crate) struct Record {
     /// Whether it [goes on where it has stopped](crate::crank::txn::long).
     #[serde(deserialize_with = "format_7::added")]
     pub is_long: bool,
+    /// At the root: which refusals [take their locks](crate::crank::txn::refusal_order).
+    #[serde(deserialize_with = "format_7::added")]
+    pub locking: Locking,
 
     // The rest is of the present attempt.
     pub tape: Tape,
@@ -63,6 +67,9 @@ pub(crate) struct Record {
     /// When it has last taken a lock.
     #[serde(deserialize_with = "format_7::added")]
     pub locked_at: Time,
+    /// Whether it has taken a lock or a hold since its pass began.
+    #[serde(deserialize_with = "format_7::added")]
+    pub has_grown: bool,
 }
 
 /// What a request is answered with if its transaction commits.
@@ -172,6 +179,7 @@ impl Record {
         self.locks.clear();
         self.holds.clear();
         (self.terms, self.root, self.wait, self.silences, self.is_long) = Default::default();
+        self.locking = Locking::default();
         (self.check_at, self.last_crank, self.takes_locks) = (None, None, false);
     }
 
@@ -191,6 +199,7 @@ impl Record {
             takes_locks: _,
             silences: _,
             is_long: _,
+            locking: _,
             locks: _,
             holds: _,
             tape,
@@ -203,6 +212,7 @@ impl Record {
             has_served,
             answer,
             locked_at,
+            has_grown,
         } = self;
         tape.clear();
         *prepared = Prepared::default();
@@ -210,7 +220,14 @@ impl Record {
         flushed.clear();
         strife.blocked.clear();
         (*deadline, *told_root, strife.is_pressed, *has_served, *answer) = Default::default();
-        *locked_at = Time::default();
+        (*locked_at, *has_grown) = Default::default();
+    }
+
+    /// Forgets what holds only for the pass that has ended.
+    pub fn end_pass(&mut self) {
+        self.tape.clear();
+        self.flushed.clear();
+        self.has_grown = false;
     }
 
     /// Fetches what it keeps on the heap.
