@@ -226,7 +226,7 @@ impl<'a, S: Store> Home<'a, S> {
     }
 
     /// How much of an asset is free here, whatever branches have.
-    pub(super) fn free_here(&self, asset: &str) -> i64 {
+    pub fn free_here(&self, asset: &str) -> i64 {
         self.free(&self.account(asset))
     }
 
@@ -238,12 +238,13 @@ impl<'a, S: Store> Home<'a, S> {
         History::new(self.store, asset).sweep();
     }
 
-    /// Follows a write of an asset's account by the library of format 5, which knows of no lines.
-    pub fn restore_line(&mut self, asset: &str) {
+    /// Follows a write of an asset's account by the library of format 5, which knows of no lines. So much was free before.
+    pub fn restore_line(&mut self, asset: &str, before: i64) {
         if !Line::new(self.store, asset).is_empty() {
             let mut account = self.account(asset);
             account.set_has_line(true);
-            self.save(asset, &mut account);
+            let gain = self.free(&account).wrapping_sub(before);
+            self.save(asset, &mut account, gain);
         }
     }
 

@@ -150,7 +150,7 @@ fn a_credit_by_the_old_library_wakes_the_line() {
     Side::new(&mut store, u64::MAX, &[("a", -5)], Some(memory::birth(1))).join_line("a");
     let old = crank_format_5::escrow::Account { owned: 5, ..Default::default() };
     store.set_account("a", &Account::from_old(old, Some(&Default::default())));
-    Home::load(&mut store, u64::MAX).restore_line("a");
+    Home::load(&mut store, u64::MAX).restore_line("a", 0);
     assert!(store.account("a").has_line() && store.woken == [1]);
 }
 

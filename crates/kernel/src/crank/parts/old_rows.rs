@@ -110,6 +110,13 @@ pub(crate) fn put(
         }
         _ => return Err(needs_whole_actor()),
     };
+    let mut account = None;
+    if matches!(map, old::ACCOUNTS | old::EMPTY_ACCOUNTS) {
+        let asset = crate::parts::rows::text_of(key)?;
+        let mut part = Part::new(writer).expect("its program has an escrow");
+        account = Some((part.home().free_here(&asset), asset));
+        writer.crank.fuel += part.finish()?;
+    }
     let (actors, effects) = (&mut writer.crank.state.actors, &mut writer.crank.work.effects);
     actors.write_row(writer.name, (new_map(map)?, key), row.as_deref());
     effects.undos.note_deposit();
@@ -117,10 +124,9 @@ pub(crate) fn put(
         let has_holds = has_holds(actors, writer.name, writer.task.id);
         *effects.claims.edit(&writer.task.claims) =
             if has_holds { Claims::left_behind() } else { Claims::default() };
-    } else if map != old::STATUS {
-        let asset = crate::parts::rows::text_of(key)?;
+    } else if let Some((free, asset)) = account {
         let mut part = Part::new(writer).expect("its program has an escrow");
-        part.home().restore_line(&asset);
+        part.home().restore_line(&asset, free);
         writer.crank.fuel += part.finish()?;
     }
     Ok(())
