@@ -1,4 +1,4 @@
-//! Runs the commands of `docs/operations/auditing.md`, at a smaller size, and holds them to what it says.
+//! Runs the commands of `examples/investigation.md`, at a smaller size, and holds them to what it says.
 
 use std::path::Path;
 use std::process::Command;
@@ -47,7 +47,7 @@ crank divergence --evidence $evidence --kernel $(suspect kernel) --source $WORK/
 #[test]
 fn the_walk_through_finds_the_trade_traces_it_and_tries_the_fix() {
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
-    let page = fs::read_to_string(root.join("docs/operations/auditing.md")).unwrap();
+    let page = fs::read_to_string(root.join("examples/investigation.md")).unwrap();
     let blocks = page.split("```sh\n").skip(1).map(|rest| rest.split_once("```").unwrap().0);
     let script: String = blocks.chain([CHECKS]).collect();
 

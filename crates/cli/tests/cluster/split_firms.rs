@@ -93,9 +93,9 @@ fn calm() -> Setup {
     setup(3, 3).flags(CALM).flags(["--checkpoint-bytes", "20000"])
 }
 
-/// Runs the statement of `docs/operations/auditing.md` that gives each firm's balances.
+/// Runs the statement of `examples/investigation.md` that gives each firm's balances.
 fn balances_by_sql(tables: &str) -> BTreeMap<(String, String), u64> {
-    let page = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../docs/operations/auditing.md");
+    let page = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../examples/investigation.md");
     let page = std::fs::read_to_string(page).unwrap();
     let query = page.split_once("create table books as").unwrap().1.split_once(';').unwrap().0;
     let script = format!("create view writes as from '{tables}/writes/*.parquet'; {query}");
