@@ -10,6 +10,7 @@ use std::path::{Path, PathBuf};
 use crank_client::Event;
 use serde::{Deserialize, Serialize};
 
+use super::earlier::EarlierRecords;
 use crate::Error;
 
 /// One line with a [`Header`], and one for each event.
@@ -26,6 +27,11 @@ pub struct Header {
     /// As many as the topic had at first. With more, a repeat or a retraction would miss its event.
     pub partitions: u32,
     pub cursor: Option<String>,
+    /// The cluster's stamp when this folder began with the oldest event. It has never had an event that was lost before.
+    #[serde(default)]
+    pub first_stamp: u32,
+    #[serde(default, skip_serializing_if = "EarlierRecords::is_empty")]
+    pub earlier: EarlierRecords,
 }
 
 const FILE: &str = "cursor";
