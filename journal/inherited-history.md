@@ -28,6 +28,9 @@ The wrong guess was that the scrub would deal with damage in old segments. But e
 - Damage beyond those 256 MiB is found by the scrub, and not named in the report.
 - Each index replays from the checkpoint to the end of the redo, and look-ups wait for that.
 
+**What took 86 s on 320 machines** was not waiting, as far as a small run shows. With 64 kernels on six nodes and 57,000 trades, a plan of a debug build took 3.1 s and 14.8 s of CPU, with no function above 6%. The command ran every trade since the last checkpoints three times: to find the cut, for the redo, and in the trial. The large run had twelve times the trades, and its machines have two cores.
+Now a kernel that does not go back is run twice. And if the shut kernel's survivors had restarted, all kernels were run from the time of its checkpoint with a log of every step, which would explain the 6.5 GB. That [is gone too](bugs/promotion-needs-the-shared-store.md). It was not measured again at that size.
+
 **The redo itself,** with `bench/run recover-cut-back --seconds 6 --rate 30000 --kernels 10 --contracts 50000 --firms 3000`, in single runs on a crowded machine, both of which copy the history:
 
 | 180,000 requests are redone | To the report | Of which after the seal | The command's CPU | Its memory |

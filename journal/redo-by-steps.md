@@ -27,7 +27,7 @@ The other three were not traced, and pass now. A fifth cause showed in a second 
 
 **Limits.**
 
-- [About one fresh story in a thousand](bugs/redo-revokes-one-in-a-thousand.md) still has a request revoked without need. It is listed.
+- [About one fresh story in two thousand](bugs/redo-revokes-one-in-a-thousand.md) still has a request revoked without need. It is listed.
 - Changes of an amount run side by side until a pass shows its funds to be short. So even with nothing lost there may be a second pass.
 - A lost step of a workflow gets a new time and seed. If that shows, its request is struck or listed.
 - A request that differs after a call to the outside is listed, and goes on. It does not stall.

@@ -1,7 +1,7 @@
 # A redo revokes a request without need in one story of a thousand
 
-**Open.** The oracle found it in 2 of the seeds from 10,000 to 12,000, with nothing lost. Both requests were listed in the report. `oracle --recover nothing --seed N --trace` shows each.
+**Open** for one of its two causes. The oracle found it in 2 of the seeds from 10,000 to 12,000, with nothing lost. Both requests were listed in the report. `oracle --recover nothing --seed N --trace` shows each.
 
-- **Seed 10179.** A callee on another kernel is refused a debit and fails, its caller goes on, and the same kernel is called again. The redo does not recall that refusal. By reading: a part forgets its tape once all of it is dropped (`follow_pass`), so its last crank has no draft of that run. A draft must then keep the choices of earlier cranks, but not those of earlier attempts.
-- **Seed 11056.** A saga holds amounts side by side at a branch, and the home refuses one. The cause is not known. A workflow's change that is refused only when it is resumed leaves no choice to recall (`note_escrow`), which may be it.
+- **Seed 10179 is fixed.** A callee on another kernel is refused a debit and fails, its caller goes on, and the same kernel is called again. A part forgets its tape once all of it is dropped, so its last crank's draft lacked that refusal, and the redo did not recall it. The draft now keeps those of its attempt. The test is `a_refusal_is_recalled_though_its_part_has_dropped_that_call_and_served_another`.
+- **Seed 11056 is open.** A saga holds amounts side by side at a branch, and the home refuses one. By reading: a failed request had made the asset scarce, and is not run again. So the hold is refused after another number of waits. Each wait is a step, and only the last step's effects are dropped with the failure, so the dealings differ.
 - **The test.** `every_story_is_redone_exactly` is expected to fail.

@@ -35,9 +35,15 @@ pub struct Amendments {
     tries: FxHashMap<u64, VecDeque<Option<Debit>>>,
     /// The requests whose lost steps run as soon as they can, since they have slept before they left a trace.
     sleepers: FxHashSet<RequestTag>,
+    /// For so many further passes, a request spends no try while an earlier one that is wrong may have spoiled it.
+    patience: usize,
 }
 
 impl Amendments {
+    pub fn with_patience(patience: usize) -> Self {
+        Self { patience, ..Self::default() }
+    }
+
     pub fn is_struck(&self, step: &Scripted) -> bool {
         self.struck.contains(&step.turn.step)
     }
@@ -62,7 +68,7 @@ impl Amendments {
         let is_open = |it: &&Scripted| it.begins_request() && !self.is_struck(it);
         let is_wrong = |it: &&Scripted| self.is_wrong(it, (pass, differences));
         let wrong: Vec<_> = script.steps().filter(is_open).filter(is_wrong).collect();
-        let mut next = self.clone();
+        let mut next = Self { patience: self.patience.saturating_sub(1), ..self.clone() };
         next.sleepers.extend(pass.sleepers());
         if next.sleepers.len() > self.sleepers.len()
             && !(wrong.is_empty() && differences.is_empty())
@@ -84,6 +90,9 @@ impl Amendments {
             let (name, own) = (step.turn.step, &actors[&step.request]);
             let may_be_spoiled = own.iter().any(|it| spoiled.contains(it));
             spoiled.extend(own.iter().copied());
+            if may_be_spoiled && self.patience > 0 {
+                continue;
+            }
             let tries = next.tries.entry(name).or_insert_with(|| {
                 let debits = debits.get(&step.request).into_iter().flatten().take(REFUSALS_MAX);
                 let mut tries = VecDeque::from_iter(

@@ -59,6 +59,13 @@ const WINDOW_STEPS_MAX: usize = 16_384;
 /// After so many passes that have broken the order, all amounts count as scarce. After twice as many, steps run one at a time.
 const DISORDERLY_PASSES_MAX: usize = 4;
 
+/// With clients' records every request may yet stand. So passes are spent on one at a time, up to so many, and so many steps in all.
+const PATIENT_PASSES_MAX: usize = 256;
+const PATIENT_STEPS_MAX: usize = 1 << 20;
+
+/// To load or run so many bytes takes about as long as to redo one step.
+const BYTES_A_STEP: usize = 1 << 10;
+
 /// What survives of all kernels. Each is given from its *floor* on, up to which its history is true.
 pub trait Survivors: Sync {
     /// How many kernels there are.
@@ -66,6 +73,11 @@ pub trait Survivors: Sync {
 
     /// A kernel that has just run the batch at its floor. It is asked for several times.
     fn at_floor(&self, kernel: KernelId) -> Result<Kernel, Error>;
+
+    /// How many bytes of checkpoint and history that takes.
+    fn bytes_to_floor(&self, _: KernelId) -> usize {
+        0
+    }
 
     /// Its batches after the floor. The last few may be a deposed leader's.
     fn tail(&self, kernel: KernelId) -> &[Surviving];
@@ -142,6 +154,18 @@ pub enum Error {
     Record(RequestId, String),
 }
 
+/// How many passes the redo can afford for its added requests.
+fn patience(survivors: &dyn Survivors, script: &Script) -> usize {
+    if script.added.is_empty() {
+        return 0;
+    }
+    let bytes = (0..survivors.kernels()).into_par_iter().map(KernelId).map(|id| {
+        survivors.bytes_to_floor(id) + survivors.tail(id).iter().map(|it| it.batch.len()).sum::<usize>()
+    });
+    let steps = script.entries.len() + bytes.sum::<usize>() / BYTES_A_STEP;
+    PATIENT_PASSES_MAX.min(PATIENT_STEPS_MAX / steps)
+}
+
 /// Cuts and redoes.
 pub fn recover(survivors: &dyn Survivors, progress: &Progress) -> Result<Recovered, Error> {
     let ids = Vec::from_iter((0..survivors.kernels()).map(KernelId));
@@ -162,7 +186,7 @@ pub fn recover(survivors: &dyn Survivors, progress: &Progress) -> Result<Recover
     footprints.learn(&first_runs, &script, &Default::default());
 
     let (mut amendments, mut window_max, mut disorderly) =
-        (Amendments::default(), WINDOW_STEPS_MAX, 0);
+        (Amendments::with_patience(patience(survivors, &script)), WINDOW_STEPS_MAX, 0);
     let (stage, pass, differences) = loop {
         progress.begin(progress.passes() + 1, script.entries.len());
         let mut stage = Stage::at_cut((survivors, &mut at_cut), &cut, &script, &amendments)?;

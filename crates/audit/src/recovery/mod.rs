@@ -294,6 +294,14 @@ impl Survivors for Remains<'_> {
         cursor.map(|cursor| cursor.kernel).map_err(unreadable)
     }
 
+    fn bytes_to_floor(&self, kernel: KernelId) -> usize {
+        let floor = self.floors[kernel.0 as usize];
+        let from = self.history.outline(kernel).map(|it| it.checkpoint_by(floor)).unwrap_or_default();
+        let state = self.history.manifest(kernel, from).map_or(0, |it| crate::bytes_to_replay(&it));
+        let batches = read(&self.history, kernel, from, floor).unwrap_or_default();
+        state as usize + batches.iter().map(|it| it.batch.len()).sum::<usize>()
+    }
+
     fn tail(&self, kernel: KernelId) -> &[Surviving] {
         &self.tails[kernel.0 as usize].batches
     }

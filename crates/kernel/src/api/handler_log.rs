@@ -72,6 +72,8 @@ pub(crate) struct Draft {
     /// The numbers of the runs of each call from another kernel.
     pub served: Vec<(u32, std::ops::Range<u64>)>,
     pub choices: Vec<(u64, Recalled)>,
+    /// The refusals in calls that a part has dropped and so no longer runs, each with its attempt. Their caller has seen them.
+    pub dropped_refusals: Vec<(u64, (u64, Recalled))>,
     pub modules: Vec<(u64, Hash)>,
     /// Of the first handler, if that has ended and has decided its request's answer.
     pub whole: Option<Digest>,
@@ -282,7 +284,8 @@ impl HandlerLog {
     pub(crate) fn draft(&mut self, owner: u64, crank: DeliveryId) -> &mut Draft {
         let draft = self.drafts.entry(owner).or_default();
         if draft.crank != Some(crank) {
-            *draft = Draft { crank: Some(crank), moment: self.moment, ..Draft::default() };
+            let dropped_refusals = std::mem::take(&mut draft.dropped_refusals);
+            *draft = Draft { crank: Some(crank), moment: self.moment, dropped_refusals, ..Draft::default() };
         }
         draft
     }
@@ -293,6 +296,8 @@ impl HandlerLog {
         self.drafted += 1;
         let draft = self.draft(effect.owner, crank);
         draft.effects.retain(|it| it.0 != run);
+        // A run's changes are named by counting on from its own name.
+        draft.dropped_refusals.retain(|(_, (name, _))| name.wrapping_sub(run) > u32::MAX.into());
         draft.effects.push((run, effect, number));
         draft
     }
@@ -304,6 +309,12 @@ impl HandlerLog {
 }
 
 impl Draft {
+    /// Keeps the refusals so far for the cranks that follow, which will not make them again.
+    pub fn keep_refusals(&mut self, attempt: u64) {
+        let refusals = self.choices.extract_if(.., |it| matches!(it.1, Recalled::Refusal | Recalled::Late(_)));
+        self.dropped_refusals.extend(refusals.map(|it| (attempt, it)));
+    }
+
     /// Forgets the runs of the calls whose changes are dropped.
     pub fn drop_calls(&mut self, is_dropped: impl Fn(u32) -> bool) {
         for (_, runs) in self.served.extract_if(.., |it| is_dropped(it.0)) {

@@ -370,6 +370,8 @@ impl Crank<'_> {
         let (request, root) =
             (terms.origin.account.tag(), (mail.slots.owner(first.vat), first.vat));
         let mut draft = log.drafts.remove(&transaction).unwrap_or_default();
+        let refusals = draft.dropped_refusals.drain(..).filter(|it| it.0 == u64::from(terms.id.attempt));
+        draft.choices.extend(refusals.map(|it| it.1));
         let voted = draft.moment;
         let is_own = heard.is_none();
         let decision = Decision { request, transaction, root, voted, moment, values, is_own };

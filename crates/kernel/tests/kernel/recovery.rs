@@ -383,9 +383,7 @@ fn a_lost_request_is_listed_if_it_has_only_changed_a_scarce_asset() {
     assert_eq!(report.lost.len(), 1, "the report does not name it");
 }
 
-/// This is expected to fail. See `journal/bugs/added-requests-do-not-save-thin-trades.md`.
 #[test]
-#[should_panic(expected = "answers have changed")]
 fn no_answer_changes_at_scarce_split_assets_if_every_lost_request_is_given_back() {
     for seed in 0..5 {
         let (mut cluster, all) = firms(3, [0, 1, 2, 0, 1, 2]);

@@ -115,6 +115,8 @@ impl Crank<'_> {
             && start_of_dropped(served, &thread.path.dropped).is_some_and(|it| it.served == 0)
         {
             record.tape.clear();
+            let attempt = record.terms.id.attempt.into();
+            self.change_draft(|draft| draft.keep_refusals(attempt));
         }
     }
 
