@@ -7,6 +7,7 @@ use crank_abi::{Failure, FailureKind, VatId};
 use crate::api::rules::PART_BYTES_MAX;
 use crate::crank::Crank;
 use crate::guest::Halt;
+use crate::messages::refusals::Locking;
 use crate::messages::txn::{Commit, Setback, TxnMessage};
 use crate::state::State;
 use crate::txn::progress::LoopKind;
@@ -124,8 +125,13 @@ impl Crank<'_> {
         self.blame_for(&why);
         self.end_attempt()?;
         let id = self.work.scope.take_record().terms.id;
-        let why =
-            if let Setback::Failed(failure) = why { Setback::PartFailed(failure) } else { why };
+        let why = match why {
+            Setback::Failed(_) if !self.work.scope.run.thread.refusals.are_all_locked() => {
+                Setback::UnlockedRefusal(Locking::Always)
+            }
+            Setback::Failed(failure) => Setback::PartFailed(failure),
+            why => why,
+        };
         self.signal(id.txn.vat, &TxnMessage::Report(id, why))
     }
 
