@@ -1,8 +1,9 @@
-# A recovery revoked trades of scarce assets, though every lost request was given back
+# A recovery can revoke trades of scarce assets, though every lost request was given back
 
-**Fixed,** within a bound. An independent check found it. Thirty clients traded among six split firms with little cash. With all their answers in `--add`, five recoveries revoked 8 to 34 requests each.
+**Open,** but rarer. An independent check found it. Thirty clients traded among six split firms with little cash. With all their answers in `--add`, five recoveries revoked 8 to 34 requests each.
 
-- **The cause.** A refusal in a lost batch must be guessed, so a request that comes out wrong is tried with each of its debits refused. All wrong requests spent a try in every pass. So one used up its right guess while an earlier wrong one had taken its funds.
-- **The fix.** With `--add`, a request spends no try while an earlier wrong one has used one of its actors. In five runs of 300 trades, 14 changed answers became none, and 9 to 18 passes became 29 to 46.
-- **What is left.** That patience ends after 256 passes, or about a million steps in all, since the cluster is sealed meanwhile. What is revoked then is listed.
-- **The test.** `kernel/recovery::no_answer_changes_at_scarce_split_assets_if_every_lost_request_is_given_back`.
+- **One cause** ended when [refusals came into the serial order](../refusals-are-reads.md). After that, answers still changed in 14 of 120 runs of 300 trades.
+- **Another.** A refusal in a lost batch must be guessed, so a request that comes out wrong is tried with each of its debits refused. All wrong requests spent a try in every pass. So one used up its right guess while an earlier wrong one had taken its funds.
+- **Its fix.** With `--add`, a request spends no try while an earlier wrong one has used one of its actors. That leaves 3 of those 120 runs. Where it matters, it takes about three times the passes.
+- **What is left.** Those three, seeds 59, 62 and 119, are not traced. And that patience ends after 256 passes, or about a million steps in all, since the cluster is sealed meanwhile. What is revoked then is listed.
+- **The tests.** `kernel/recovery::no_answer_changes_at_scarce_split_assets_if_every_lost_request_is_given_back`. `no_answer_changes_in_any_such_run` is expected to fail.

@@ -385,7 +385,18 @@ fn a_lost_request_is_listed_if_it_has_only_changed_a_scarce_asset() {
 
 #[test]
 fn no_answer_changes_at_scarce_split_assets_if_every_lost_request_is_given_back() {
-    for seed in 0..5 {
+    give_every_lost_request_back((0..5).chain([22, 27, 31]));
+}
+
+/// This is expected to fail. See `journal/bugs/added-requests-do-not-save-thin-trades.md`.
+#[test]
+#[should_panic(expected = "answers have changed")]
+fn no_answer_changes_in_any_such_run() {
+    give_every_lost_request_back(59..500);
+}
+
+fn give_every_lost_request_back(seeds: impl Iterator<Item = u64>) {
+    for seed in seeds {
         let (mut cluster, all) = firms(3, [0, 1, 2, 0, 1, 2]);
         all.iter().for_each(|firm| make_scarce(&mut cluster, firm, &all[0]));
         (cluster.weather, cluster.random) = (Stormy, rand::SeedableRng::seed_from_u64(seed));
