@@ -1,6 +1,7 @@
 //! The latest consistent cut.
 
-use crank_kernel::{BatchIndex, KernelId, Moment, Time};
+use crank_kernel::{BatchIndex, KernelId, Moment, Recalled, Time};
+use rustc_hash::FxHashMap;
 
 use crate::first_run::{FirstRun, Heard, Ran};
 use crate::{ClientRecord, Error};
@@ -124,6 +125,15 @@ impl Cut {
     /// Those of all kernels.
     pub fn all_beyond(&self) -> impl Iterator<Item = &Ran> {
         self.runs.iter().flat_map(|run| self.beyond(run.id))
+    }
+
+    /// The refusals beyond the cut in calls that were dropped, unless their transactions have made another pass since.
+    pub fn dropped_refusals(&self) -> Vec<(u64, Recalled)> {
+        let all = self.runs.iter().flat_map(|run| run.after(run.floor));
+        let last_passes = FxHashMap::from_iter(all.flat_map(|ran| &ran.log.passes).copied());
+        let refusals = self.all_beyond().flat_map(|ran| &ran.log.dropped_refusals);
+        let counts = |(attempt, call): &(u64, u32)| last_passes.get(attempt).is_none_or(|first| first <= call);
+        refusals.filter(|it| counts(&it.0)).map(|it| it.1.clone()).collect()
     }
 
     /// Whether all was logged that is known to have run beyond the cut, or for a transaction that was decided there.

@@ -48,6 +48,10 @@ pub struct LogEntries {
     pub effects: Vec<Effect>,
     /// What the kernel has chosen for those, and could choose otherwise.
     pub choices: Vec<(u64, Recalled)>,
+    /// The refusals in calls that a part has dropped, and has not run again in its last crank. Their callers have seen them.
+    pub dropped_refusals: Vec<(CallPlace, (u64, Recalled))>,
+    /// The first call of each further pass of a transaction. Nothing that came before it counts.
+    pub passes: Vec<CallPlace>,
     /// The steps that a redo has held back, since their turns had not come.
     pub held: Vec<Held>,
     /// The releases that this kernel has taken or that another has announced, each with that kernel.
@@ -62,6 +66,9 @@ pub struct LogEntries {
     pub calls: Vec<SeenCall>,
 }
 
+/// The name of a transaction's attempt, and the number of one of its calls between kernels.
+pub type CallPlace = (u64, u32);
+
 /// What one crank's runs will have done if they are committed.
 #[derive(Debug, Default)]
 pub(crate) struct Draft {
@@ -72,8 +79,7 @@ pub(crate) struct Draft {
     /// The numbers of the runs of each call from another kernel.
     pub served: Vec<(u32, std::ops::Range<u64>)>,
     pub choices: Vec<(u64, Recalled)>,
-    /// The refusals in calls that a part has dropped and so no longer runs, each with its attempt. Their caller has seen them.
-    pub dropped_refusals: Vec<(u64, (u64, Recalled))>,
+    pub dropped_refusals: Vec<(CallPlace, (u64, Recalled))>,
     pub modules: Vec<(u64, Hash)>,
     /// Of the first handler, if that has ended and has decided its request's answer.
     pub whole: Option<Digest>,
@@ -310,9 +316,9 @@ impl HandlerLog {
 
 impl Draft {
     /// Keeps the refusals so far for the cranks that follow, which will not make them again.
-    pub fn keep_refusals(&mut self, attempt: u64) {
+    pub fn keep_refusals(&mut self, call: CallPlace) {
         let refusals = self.choices.extract_if(.., |it| matches!(it.1, Recalled::Refusal | Recalled::Late(_)));
-        self.dropped_refusals.extend(refusals.map(|it| (attempt, it)));
+        self.dropped_refusals.extend(refusals.map(|it| (call, it)));
     }
 
     /// Forgets the runs of the calls whose changes are dropped.

@@ -370,8 +370,8 @@ impl Crank<'_> {
         let (request, root) =
             (terms.origin.account.tag(), (mail.slots.owner(first.vat), first.vat));
         let mut draft = log.drafts.remove(&transaction).unwrap_or_default();
-        let refusals = draft.dropped_refusals.drain(..).filter(|it| it.0 == u64::from(terms.id.attempt));
-        draft.choices.extend(refusals.map(|it| it.1));
+        let refusals = draft.dropped_refusals.drain(..);
+        log.entries.dropped_refusals.extend(refusals.filter(|it| it.0.0 == name_of_attempt(terms.id)));
         let voted = draft.moment;
         let is_own = heard.is_none();
         let decision = Decision { request, transaction, root, voted, moment, values, is_own };
@@ -461,6 +461,10 @@ fn leaves_nothing(outcome: Outcome) -> StepEnd {
 
 fn name_of_transaction(TxnId { vat, number }: TxnId) -> u64 {
     xxh3_64_with_seed(&number.to_le_bytes(), vat.0)
+}
+
+pub(super) fn name_of_attempt(id: crate::messages::txn::AttemptId) -> u64 {
+    name_of_transaction(id.txn).wrapping_add(id.attempt.into())
 }
 
 /// Branches count as their actor.

@@ -10,6 +10,7 @@
 use crate::Time;
 use crate::actors::ActorName;
 use crate::crank::Crank;
+use crate::crank::steps::name_of_attempt;
 use crate::crank::writer::Writer;
 use crate::messages::txn::{Setback, Thread, TimeReaders};
 use crate::state::State;
@@ -117,9 +118,9 @@ impl Crank<'_> {
         if matches!(record.wait, Wait::Decision)
             && start_of_dropped(served, &thread.path.dropped).is_some_and(|it| it.served == 0)
         {
+            let (id, last) = (record.terms.id, served.last().map_or(0, |it| it.0));
             record.end_pass();
-            let attempt = record.terms.id.attempt.into();
-            self.change_draft(|draft| draft.keep_refusals(attempt));
+            self.change_draft(|draft| draft.keep_refusals((name_of_attempt(id), last)));
         }
     }
 
@@ -172,6 +173,9 @@ impl Crank<'_> {
     #[cold]
     pub(super) fn prepare_pass(&mut self, least: Time, ending: Option<u64>) {
         let (Scope { record, run, .. }, now) = (&mut self.work.scope, self.state.head.time);
+        if let Some(log) = &mut self.state.handler_log {
+            log.entries.passes.push((name_of_attempt(record.terms.id), run.thread.path.calls));
+        }
         let early_ms = least.0 - record.terms.now.0;
         let mut pass =
             Pass::after(std::mem::take(&mut run.thread), record.tape.pass(), early_ms, now);
