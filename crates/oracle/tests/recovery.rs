@@ -59,7 +59,9 @@ fn every_answer_stands_or_is_listed_if_batches_are_lost() {
 #[test]
 fn a_refusal_is_recalled_though_its_part_has_dropped_that_call_and_served_another() {
     let story = Story::draw(10_179, &Feature::all(), None);
-    recover(&App::build(), &story, (Loss::Nothing, 10_179), false).map_err(|it| it.to_string()).unwrap();
+    recover(&App::build(), &story, (Loss::Nothing, 10_179), false)
+        .map_err(|it| it.to_string())
+        .unwrap();
 }
 
 /// This is expected to fail. See `journal/bugs/redo-revokes-one-in-a-thousand.md`.

@@ -132,7 +132,9 @@ impl Cut {
         let all = self.runs.iter().flat_map(|run| run.after(run.floor));
         let last_passes = FxHashMap::from_iter(all.flat_map(|ran| &ran.log.passes).copied());
         let refusals = self.all_beyond().flat_map(|ran| &ran.log.dropped_refusals);
-        let counts = |(attempt, call): &(u64, u32)| last_passes.get(attempt).is_none_or(|first| first <= call);
+        let counts = |(attempt, call): &(u64, u32)| {
+            last_passes.get(attempt).is_none_or(|first| first <= call)
+        };
         refusals.filter(|it| counts(&it.0)).map(|it| it.1.clone()).collect()
     }
 

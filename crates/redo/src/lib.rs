@@ -160,7 +160,8 @@ fn patience(survivors: &dyn Survivors, script: &Script) -> usize {
         return 0;
     }
     let bytes = (0..survivors.kernels()).into_par_iter().map(KernelId).map(|id| {
-        survivors.bytes_to_floor(id) + survivors.tail(id).iter().map(|it| it.batch.len()).sum::<usize>()
+        survivors.bytes_to_floor(id)
+            + survivors.tail(id).iter().map(|it| it.batch.len()).sum::<usize>()
     });
     let steps = script.entries.len() + bytes.sum::<usize>() / BYTES_A_STEP;
     PATIENT_PASSES_MAX.min(PATIENT_STEPS_MAX / steps)

@@ -296,7 +296,8 @@ impl Survivors for Remains<'_> {
 
     fn bytes_to_floor(&self, kernel: KernelId) -> usize {
         let floor = self.floors[kernel.0 as usize];
-        let from = self.history.outline(kernel).map(|it| it.checkpoint_by(floor)).unwrap_or_default();
+        let from =
+            self.history.outline(kernel).map(|it| it.checkpoint_by(floor)).unwrap_or_default();
         let state = self.history.manifest(kernel, from).map_or(0, |it| it.bytes());
         let batches = read(&self.history, kernel, from, floor).unwrap_or_default();
         state as usize + batches.iter().map(|it| it.batch.len()).sum::<usize>()

@@ -291,7 +291,12 @@ impl HandlerLog {
         let draft = self.drafts.entry(owner).or_default();
         if draft.crank != Some(crank) {
             let dropped_refusals = std::mem::take(&mut draft.dropped_refusals);
-            *draft = Draft { crank: Some(crank), moment: self.moment, dropped_refusals, ..Draft::default() };
+            *draft = Draft {
+                crank: Some(crank),
+                moment: self.moment,
+                dropped_refusals,
+                ..Draft::default()
+            };
         }
         draft
     }
@@ -317,7 +322,8 @@ impl HandlerLog {
 impl Draft {
     /// Keeps the refusals so far for the cranks that follow, which will not make them again.
     pub fn keep_refusals(&mut self, call: CallPlace) {
-        let refusals = self.choices.extract_if(.., |it| matches!(it.1, Recalled::Refusal | Recalled::Late(_)));
+        let refusals =
+            self.choices.extract_if(.., |it| matches!(it.1, Recalled::Refusal | Recalled::Late(_)));
         self.dropped_refusals.extend(refusals.map(|it| (call, it)));
     }
 

@@ -371,7 +371,9 @@ impl Crank<'_> {
             (terms.origin.account.tag(), (mail.slots.owner(first.vat), first.vat));
         let mut draft = log.drafts.remove(&transaction).unwrap_or_default();
         let refusals = draft.dropped_refusals.drain(..);
-        log.entries.dropped_refusals.extend(refusals.filter(|it| it.0.0 == name_of_attempt(terms.id)));
+        log.entries
+            .dropped_refusals
+            .extend(refusals.filter(|it| it.0.0 == name_of_attempt(terms.id)));
         let voted = draft.moment;
         let is_own = heard.is_none();
         let decision = Decision { request, transaction, root, voted, moment, values, is_own };

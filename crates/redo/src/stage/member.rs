@@ -74,7 +74,10 @@ impl Member {
         // A withdrawal in a lost batch has left no step.
         let choices =
             choices.chain(may_have_lost.then_some((Recalled::WITHDRAWALS, Recalled::Heeded)));
-        let (choices, last_numbers) = (Vec::from_iter(choices.chain(refusals).chain(cut.dropped_refusals())), run.last_numbers);
+        let (choices, last_numbers) = (
+            Vec::from_iter(choices.chain(refusals).chain(cut.dropped_refusals())),
+            run.last_numbers,
+        );
         for choices in choices.chunks(CHOICES_A_BATCH).chain(choices.is_empty().then_some(&[][..]))
         {
             member.log_input(RecoveryInput::Recall { choices: choices.to_vec(), last_numbers })?;
