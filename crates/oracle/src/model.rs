@@ -300,7 +300,8 @@ impl<'a> Run<'a> {
                 notes.note(path, refusal.map_or("done".into(), |(why, id)| format!("{why}:{id}")));
             }
             Op::Stage(..) | Op::Sleep(_) | Op::Draw | Op::Relay(_) | Op::Pass(_) => {
- unreachable!("only workflows and their forwarders can `{}`", step.op) }
+                unreachable!("only workflows and their forwarders can `{}`", step.op)
+            }
         }
         if is_good || step.is_caught { Ok(()) } else { Err(Stop::Fail) }
     }

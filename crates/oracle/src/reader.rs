@@ -44,7 +44,8 @@ pub(crate) fn open_work(kernel: &Kernel) -> Option<String> {
 
 /// The same without its stalled tasks.
 pub(crate) fn running_work(kernel: &Kernel) -> Option<String> {
-    match kernel.query(&Query::Tasks(TaskFilter { principal: None, from: (Time(0), 0), most: 10 })) {
+    match kernel.query(&Query::Tasks(TaskFilter { principal: None, from: (Time(0), 0), most: 10 }))
+    {
         Ok(Answer::Tasks(tasks)) if tasks.is_empty() => None,
         open => Some(format!("{open:?}")),
     }

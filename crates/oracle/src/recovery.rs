@@ -53,8 +53,11 @@ pub fn recover(
     let mut times = loss.recoveries();
     loop {
         logs.suffer(loss, &mut random);
-        let (first, before, progress) =
-            (logs.replay(false, false)?, Vec::from_iter(logs.tails.iter().map(Vec::len)), Progress::default());
+        let (first, before, progress) = (
+            logs.replay(false, false)?,
+            Vec::from_iter(logs.tails.iter().map(Vec::len)),
+            Progress::default(),
+        );
         let report = logs.recover(&progress)?;
         let now = logs.replay(story.has(crate::Feature::Restores), is_traced)?;
         first.check_answers(&now, &report)?;
@@ -75,7 +78,11 @@ pub fn recover(
 
 impl Story {
     /// Runs it, has its history suffer a loss likewise, and gives each kernel's batches after the recovery.
-    pub fn record_recovered(&self, app: &App, (loss, seed): (Loss, u64)) -> Result<Vec<Vec<Batch>>, Violation> {
+    pub fn record_recovered(
+        &self,
+        app: &App,
+        (loss, seed): (Loss, u64),
+    ) -> Result<Vec<Vec<Batch>>, Violation> {
         let (mut logs, mut random) = (Logs::of(app, self, false)?, Rng::with_seed(seed));
         for _ in 0..loss.recoveries() {
             logs.suffer(loss, &mut random);

@@ -42,7 +42,8 @@ impl Detours<'_> {
                 _ => Op::Forward(to),
             };
             let is_workflow = hop == 0 || self.random.bool();
-            let mut steps = Vec::from_iter((0..self.random.u8(..3)).map(|_| self.step(is_workflow)));
+            let mut steps =
+                Vec::from_iter((0..self.random.u8(..3)).map(|_| self.step(is_workflow)));
             steps.push(Step::new(forward, std::mem::take(&mut request.program)));
             request.program = Program(steps);
             request.kind = if is_workflow { Kind::Relay } else { Kind::Plain };

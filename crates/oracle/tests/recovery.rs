@@ -16,9 +16,7 @@ fn check_drawn(loss: Loss, seeds: u64, draw: fn(u64) -> Story) {
     let given = given.as_ref().and_then(|it| it.split_once(".."));
     let seeds = given.map_or(0..seeds, |it| it.0.parse().unwrap()..it.1.parse().unwrap());
     let app = App::build();
-    let run = |seed| {
-        (seed, recover(&app, &draw(seed), (loss, seed), false))
-    };
+    let run = |seed| (seed, recover(&app, &draw(seed), (loss, seed), false));
     let results: Vec<_> = seeds.clone().into_par_iter().map(run).collect();
     let failures =
         Vec::from_iter(results.iter().filter_map(|(seed, it)| Some((*seed, it.as_ref().err()?))));
@@ -63,7 +61,10 @@ fn every_answer_stands_or_is_listed_if_batches_are_lost() {
 /// Sagas and waits for funds are left to the other tests, since [some are not redone exactly](every_story_is_redone_exactly).
 #[test]
 fn chains_of_forwards_are_redone_just_as_they_ran() {
-    let draw = |seed| Story::draw(seed, &(&Feature::all() - &[Feature::Sagas, Feature::Waits].into()), None).with_relays();
+    let draw = |seed| {
+        Story::draw(seed, &(&Feature::all() - &[Feature::Sagas, Feature::Waits].into()), None)
+            .with_relays()
+    };
     check_drawn(Loss::Nothing, 300, draw);
     check_drawn(Loss::NothingTwice, 100, draw);
     check_drawn(Loss::Batches, 100, draw);

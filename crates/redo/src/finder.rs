@@ -46,9 +46,7 @@ impl<'a> Finder<'a> {
                 let (request, first) = (request.clone(), (attempt, batch.seed));
                 Some(Redo { request, admitted: id.batch, first, outcome: None, is_on_trial })
             }
-            Some(Input::Redo(earlier)) => {
-                Some(Redo { is_on_trial, ..Redo::clone(earlier) })
-            }
+            Some(Input::Redo(earlier)) => Some(Redo { is_on_trial, ..Redo::clone(earlier) }),
             _ => None,
         })
     }

@@ -196,14 +196,16 @@ impl Crank<'_> {
         }
         let moment = self.state.handler_log.is_some().then(|| self.state.moment());
         let notices = self.work.notices.len();
-        let (name, (nothing_left, told, is_cancelled, is_kept_back)) = (head.name, Default::default());
+        let (name, (nothing_left, told, is_cancelled, is_kept_back)) =
+            (head.name, Default::default());
         self.work.step =
             Some(Box::new(Running { name, turn, nothing_left, told, is_cancelled, is_kept_back }));
         self.act_on(message)?;
         let values = self.values_of_step();
         let Running { nothing_left, is_cancelled, is_kept_back, .. } =
             *self.work.step.take().expect("steps do not nest");
-        let is_over = !self.work.scope.is_interrupted() && self.held_back.is_none() && !is_kept_back;
+        let is_over =
+            !self.work.scope.is_interrupted() && self.held_back.is_none() && !is_kept_back;
         if is_over {
             self.state.turns.spend(head.name);
             self.note_task_for_cancel(head.name, message)?;

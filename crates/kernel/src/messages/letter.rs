@@ -280,10 +280,12 @@ fn without_time(letter: &[u8]) -> Option<&[u8]> {
 
 #[inline(always)]
 fn write_start(mut head: Head, start: &Start<'_>, bytes: &mut Vec<u8>) {
-    let Start { caller, envelope, manner, lineage, alias, handover, written_for, origin, premise } = start;
+    let Start { caller, envelope, manner, lineage, alias, handover, written_for, origin, premise } =
+        start;
     let Origin { account, is_undo, trail, mark } = origin;
     let is_tasks_call = matches!(manner, Manner::Call(Handle { waiter: Waiter::Task(..), .. }));
-    head.kind |= flag(IS_REQUEST, matches!(manner, Manner::Request(..))) | flag(HAS_ALIAS, alias.is_some());
+    head.kind |=
+        flag(IS_REQUEST, matches!(manner, Manner::Request(..))) | flag(HAS_ALIAS, alias.is_some());
     let flags = flags_of(handover)
         | flag(IS_UNDO, *is_undo)
         | flag(HAS_TRAIL, trail.is_some())
@@ -441,7 +443,14 @@ mod tests {
                 let (lineage, written_for) = (Lineage::from_bytes([255; _]), ModuleTag([2; 8]));
                 let start = Start::new(Caller::Actor(actor), envelope, manner);
                 let alias = (!matches!(manner, Manner::Request(..))).then(|| lineage.alias(0));
-                bodies.push(Body::Start(Start { origin, lineage, alias, written_for, handover, ..start }));
+                bodies.push(Body::Start(Start {
+                    origin,
+                    lineage,
+                    alias,
+                    written_for,
+                    handover,
+                    ..start
+                }));
                 let start = Start::new(Caller::Client("ada"), envelope, manner);
                 bodies.push(Body::Start(Start { handover: Handover::MARKED, ..start }));
             }

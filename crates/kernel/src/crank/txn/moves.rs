@@ -129,7 +129,11 @@ impl Crank<'_> {
             is_one_way: false,
         };
         let run = |crank: &mut Self| crank.call_moved(call);
-        let rehearsal = if self.trace.is_some() && self.tries_new_work() { self.rehearse_root(&task, run)? } else { None };
+        let rehearsal = if self.trace.is_some() && self.tries_new_work() {
+            self.rehearse_root(&task, run)?
+        } else {
+            None
+        };
         let end = run(self)?;
         rehearsal.map_or(Ok(()), |it| self.compare(&task, *it, &end))?;
         let end = end.and_then(|_| {
