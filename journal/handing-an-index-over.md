@@ -24,5 +24,5 @@ A replay now begins only if four times the checkpoint fits below the mark at whi
 
 The old program still runs when its index is read, since it also serves the segments. So a node copies the journals first, links the tables, and opens that as after a crash. It tries again until the copy reaches the seam.
 
-The runs are covered by the files' checksums and an export's hashes, but not by signatures: the chain of digests is the old one. An auditor who doubts an old event has the old program replay it.
+The runs are [covered by the digest at the seam](bugs/old-index-is-not-signed.md), and so by all later signatures.
 The history grows by the index, about 160 bytes for each Tidewater trade, and those events stay there after they have expired.

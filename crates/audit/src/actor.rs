@@ -1,14 +1,16 @@
 //! An actor's state as of any batch.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crank_abi::{VatId, branch_id};
-use crank_kernel::{ActorId, BatchIndex, Holdings, Kernel, KernelId, Time};
+use crank_kernel::{
+    ActorId, Answer, BatchIndex, Decisions, Holdings, Kernel, KernelId, Query, Subject, Time,
+};
 use serde::Serialize;
 
 use crate::legend::Legend;
 use crate::sweep::in_turns;
-use crate::{AuditError, Auditor, Json};
+use crate::{AuditError, Auditor, Finding, Json};
 
 /// An actor as a whole, at one consistent cut through the kernels that it lives on.
 #[derive(Debug, Clone, Serialize)]
@@ -50,8 +52,18 @@ pub struct Row {
     pub value: Json,
 }
 
+/// A part as it was read.
+struct Read {
+    part: Part,
+    escrow: Holdings,
+    /// The kernels that may have committed a change to it which is still on its way.
+    roots: BTreeSet<KernelId>,
+}
+
 impl Auditor<'_> {
     /// An actor after a batch of its kernel, or after the last, with up to so many rows of each part.
+    ///
+    /// One that is split, or is shown at the end, has the commits that were on their way to it, as a snapshot's tables do.
     pub fn state(
         &self,
         actor: &ActorId,
@@ -60,43 +72,67 @@ impl Auditor<'_> {
     ) -> Result<Snapshot, AuditError> {
         let (_, kernel) = self.locate(actor)?;
         let end = self.outline_holding(kernel, batch.unwrap_or_default())?.end();
-        let (mut home, mut escrow) = self.part(actor, kernel, batch.unwrap_or(end), rows_max)?;
-        if escrow.branches() == 0 {
+        let mut home = self.part(actor, (kernel, batch.unwrap_or(end)), &[], rows_max)?;
+        if home.escrow.branches() == 0 && (batch.is_some() || home.roots.is_empty()) {
+            let home = home.part;
             return Ok(Snapshot { home, branches: Vec::new(), totals: None });
         }
 
         let cut = match batch {
-            Some(batch) => self.cut_through(kernel, batch, home.time_ms)?,
+            Some(batch) => self.cut_through(kernel, batch, home.part.time_ms)?,
             None => self.latest_cut()?,
         };
         let at = |kernel: KernelId| cut[kernel.0 as usize];
-        if at(kernel) != home.batch {
-            (home, escrow) = self.part(actor, kernel, at(kernel), rows_max)?;
+        if at(kernel) != home.part.batch {
+            home = self.part(actor, (kernel, at(kernel)), &[], rows_max)?;
         }
-        let mut kernels = self.kernels(None);
-        kernels.truncate(escrow.branches() as usize);
-        let threads = self.seats(kernel, self.history.outline(kernel)?.checkpoint_by(home.batch));
-        let parts = in_turns(&kernels, threads, |&kernel| {
-            let branch = ActorId::new(&actor.actor_type, branch_id(&actor.id, kernel.0));
-            self.part(&branch, kernel, at(kernel), rows_max)
-        });
-        let (branches, escrows): (Vec<_>, Vec<_>) = parts.into_iter().collect::<Result<_, _>>()?;
+        let threads = self.seats(kernel, self.history.outline(kernel)?.checkpoint_by(at(kernel)));
+        let branch = |id| (ActorId::new(&actor.actor_type, branch_id(&actor.id, id)), KernelId(id));
+        let mut places = Vec::from_iter((0..home.escrow.branches()).map(branch));
+        let read = |places: &[(ActorId, KernelId)], decisions: &[Decisions]| {
+            let read = |(actor, id): &(_, _)| self.part(actor, (*id, at(*id)), decisions, rows_max);
+            in_turns(places, threads, read).into_iter().collect::<Result<Vec<_>, _>>()
+        };
+        let mut parts = read(&places, &[])?;
+        parts.push(home);
+        places.push((actor.clone(), kernel));
+
+        let roots = BTreeSet::from_iter(parts.iter().flat_map(|it| &it.roots).copied());
+        let decided = |&id: &KernelId| Ok(self.cursor_after(id, at(id))?.kernel.decisions());
+        let decisions = in_turns(&Vec::from_iter(roots), threads, decided);
+        let decisions = decisions.into_iter().collect::<Result<Vec<_>, Finding>>()?;
+        let open = parts.iter_mut().zip(places).filter(|(it, _)| !it.roots.is_empty());
+        let (open, places): (Vec<_>, Vec<_>) = open.unzip();
+        open.into_iter().zip(read(&places, &decisions)?).for_each(|(it, whole)| *it = whole);
+
+        let Read { part: home, escrow, .. } = parts.pop().expect("the home comes last");
+        let (branches, escrows): (Vec<_>, Vec<_>) =
+            parts.into_iter().map(|it| (it.part, it.escrow)).unzip();
         let totals = escrow.total(&(0..).zip(escrows).collect()).filter(|_| !branches.is_empty());
         Ok(Snapshot { home, branches, totals })
     }
 
+    /// Reads one part, once these decisions have reached it.
     fn part(
         &self,
         actor: &ActorId,
-        kernel: KernelId,
-        batch: BatchIndex,
+        (id, batch): (KernelId, BatchIndex),
+        decisions: &[Decisions],
         rows_max: usize,
-    ) -> Result<(Part, Holdings), AuditError> {
-        let cursor = self.cursor_after(kernel, batch)?;
-        let legend = Legend::of(&cursor.kernel);
-        let state = cursor.kernel.actor_state(actor, rows_max.saturating_add(1));
-        let state = state.map_err(|it| cursor.fault(it))?;
-        let escrow = cursor.kernel.holdings(actor).map_err(|it| cursor.fault(it))?;
+    ) -> Result<Read, AuditError> {
+        let mut kernel = self.cursor_after(id, batch)?.kernel;
+        let (batch, time_ms) = (kernel.batch(), kernel.pressure().time);
+        let fault = |it| Finding::in_file(id, batch, "", it);
+        if !decisions.is_empty() {
+            kernel = kernel.with_decisions(decisions, &mut |_| {}).map_err(fault)?;
+        }
+        let roots = kernel.query(&Query::Roots(Subject::Actor(actor.clone()))).map_err(fault)?;
+        let Answer::Roots(roots) = roots else {
+            unreachable!("a query gets its own kind of answer")
+        };
+        let legend = Legend::of(&kernel);
+        let state = kernel.actor_state(actor, rows_max.saturating_add(1)).map_err(fault)?;
+        let escrow = kernel.holdings(actor).map_err(fault)?;
         let (escrow, truncated) = (escrow.unwrap_or_default(), state.rows.len() > rows_max);
         let rows = state.rows.into_iter().take(rows_max).map(|(map, key, value)| Row {
             key: legend.key(&actor.actor_type, &map, &key),
@@ -105,14 +141,14 @@ impl Auditor<'_> {
         });
         let part = Part {
             actor: actor.to_string(),
-            kernel,
-            batch: cursor.batch(),
-            time_ms: cursor.kernel.pressure().time,
+            kernel: id,
+            batch,
+            time_ms,
             state: state.root.as_deref().map(Json::of),
             rows: rows.collect(),
             truncated,
         };
-        Ok((part, escrow))
+        Ok(Read { part, escrow, roots })
     }
 
     /// Where an actor lives. Any kernel can tell once its type is released, and as a rule that is in

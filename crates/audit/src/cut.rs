@@ -138,6 +138,9 @@ pub(crate) fn at(
     snapshot: &SnapshotCut,
     sources: &[Source<'_>],
 ) -> Result<Vec<Summary>, ExportError> {
+    sources.par_iter().try_for_each(|it| {
+        snapshot.check_is_after((it.kernel, it.latest()?.seam)).map_err(ExportError::NoSnapshot)
+    })?;
     let prefixes = sources.iter().map(|it| Until(it, snapshot.batch(it.kernel).min(it.end())));
     let cut = consistent(&Vec::from_iter(prefixes))?;
     (sources, &cut).into_par_iter().try_for_each(|(source, end)| {

@@ -1,7 +1,9 @@
 //! The batches that a recovery has given up. The history keeps each in an [echo](RecoveryInput::Echo) of the same number.
 
+use std::collections::BTreeMap;
+
 use crank_kernel::{
-    Batch, BatchIndex, Hash, Input, KernelId, Outputs, RecoveryInput, Redo, RequestId,
+    Batch, BatchIndex, Fault, Hash, Input, KernelId, Outputs, RecoveryInput, Redo, RequestId,
 };
 use crank_storage::segment::Span;
 
@@ -82,11 +84,7 @@ impl Auditor<'_> {
         request: RequestId,
     ) -> Result<Option<(BatchIndex, Redo)>, Finding> {
         self.search_redo((request.kernel, request.batch), |index, input| match input {
-            Input::Redo(redo)
-                if redo.admitted == request.batch && redo.request.digest() == request.key =>
-            {
-                Some((index, *redo))
-            }
+            Input::Redo(redo) if id_of(request.kernel, &redo) == request => Some((index, *redo)),
             _ => None,
         })
     }
@@ -95,7 +93,7 @@ impl Auditor<'_> {
     fn search_redo<T>(
         &self,
         (kernel, after): (KernelId, BatchIndex),
-        mut meet: impl FnMut(BatchIndex, Input) -> Option<T>,
+        meet: impl FnMut(BatchIndex, Input) -> Option<T>,
     ) -> Result<Option<T>, Finding> {
         let outline = self.history.outline(kernel)?;
         let spans = Vec::from_iter(
@@ -114,8 +112,31 @@ impl Auditor<'_> {
         }
         // A segment that cannot be read here is no reason to give up, unless the redo is in it.
         let start = spans.partition_point(|&span| era(span, span.last).is_ok_and(|it| it == own));
+        self.search_to_end_of_redo((kernel, after), &spans[start..], meet)
+    }
+
+    /// For each request that the redo under way brings in after a batch, the last batch in which it does.
+    pub(crate) fn last_tries(
+        &self,
+        (kernel, after): (KernelId, BatchIndex),
+    ) -> Result<BTreeMap<RequestId, BatchIndex>, Finding> {
+        let (mut spans, mut tries) = (self.history.outline(kernel)?.spans, BTreeMap::new());
+        spans.retain(|it| it.last > after);
+        self.search_to_end_of_redo((kernel, after), &spans, |index, input| match input {
+            Input::Redo(redo) => tries.insert(id_of(kernel, &redo), index),
+            _ => None,
+        })?;
+        Ok(tries)
+    }
+
+    fn search_to_end_of_redo<T>(
+        &self,
+        (kernel, after): (KernelId, BatchIndex),
+        spans: &[Span],
+        mut meet: impl FnMut(BatchIndex, Input) -> Option<T>,
+    ) -> Result<Option<T>, Finding> {
         let mut found = None;
-        for &span in &spans[start..] {
+        for &span in spans {
             for (index, batch) in
                 self.batches_in(kernel, span)?.into_iter().filter(|it| it.0 > after)
             {
@@ -147,6 +168,19 @@ impl Auditor<'_> {
         });
         decoded.collect()
     }
+}
+
+/// The id that a request keeps in a redo.
+pub(crate) fn id_of(kernel: KernelId, redo: &Redo) -> RequestId {
+    RequestId { kernel, batch: redo.admitted, key: redo.request.digest() }
+}
+
+/// A batch as it first was, however many recoveries have given it up.
+pub(crate) fn first_form(mut batch: Batch) -> Result<Batch, Fault> {
+    while let Some((earlier, _)) = echoed(&batch) {
+        batch = Batch::decode(earlier)?;
+    }
+    Ok(batch)
 }
 
 /// The batch and the hash that an echo stands for.

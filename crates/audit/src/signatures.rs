@@ -6,11 +6,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crank_kernel::{BatchIndex, KernelId, Time};
+use crank_kernel::{BatchIndex, Hash, KernelId, Time};
 use crank_node::NodeId;
 use crank_storage::checkpoint::landmark;
 use crank_storage::segment::Span;
-use crank_storage::{Signature, Statement, Summary};
+use crank_storage::{IndexDigest, Signature, Statement, Summary};
 use rayon::prelude::*;
 use serde::Serialize;
 
@@ -43,6 +43,8 @@ struct Link {
     after: Summary,
     /// The trusted nodes that signed it, or else why it is a forgery.
     signers: Result<BTreeSet<NodeId>, String>,
+    /// If it is from before an upgrade: the hash of its runs of the old index and, at the seam, what it says of all runs.
+    index: Option<(Hash, Option<IndexDigest>)>,
 }
 
 impl Export {
@@ -78,13 +80,23 @@ impl Export {
         });
         let (mut summary, mut vouched, mut checkpoints) = (Summary::default(), BatchIndex(0), 0);
         let mut succession = keyring.succession(kernel);
+        let mut runs = Vec::new();
         for link in links.collect::<Vec<_>>() {
-            let Link { span, before, after, signers } = link?;
+            let Link { span, before, after, signers, index } = link?;
             let follows = (before == summary)
                 .then_some(())
                 .ok_or("it does not follow from the batches before it".to_owned());
             let finding = |error| listing.finding(vouched.next(), &span.name(), error);
             let signers = follows.and(signers).map_err(finding)?;
+            runs.extend(index.map(|it| it.0));
+            if let Some((_, Some(signed))) = index {
+                let mut found = IndexDigest::default();
+                runs.drain(..).rev().for_each(|it| found.add(it));
+                if found != signed {
+                    let error = "the events or answers from before the upgrade were changed";
+                    return Err(listing.finding(BatchIndex(1), &span.name(), error));
+                }
+            }
             if keyring.is_majority(&signers, &after.members)
                 && succession.follow(&signers, &after.members)
             {
@@ -187,6 +199,8 @@ impl Export {
                     None => Ok(trusted.iter().map(|it| it.node).collect()),
                 }
             });
-        Ok(Link { span, before: segment.before().clone(), after, signers })
+        let earlier = segment.earlier().ok();
+        let index = earlier.map(|it| (Hash::of(&it.index), it.seam.map(|_| it.index_digest)));
+        Ok(Link { span, before: segment.before().clone(), after, signers, index })
     }
 }

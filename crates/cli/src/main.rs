@@ -10,6 +10,7 @@ mod deploy;
 mod dev;
 mod events;
 mod export;
+mod files;
 mod init;
 mod intervene;
 mod lists;

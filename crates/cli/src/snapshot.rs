@@ -14,6 +14,7 @@ use tokio::runtime::Runtime;
 
 use crate::audit::{Against, Earlier, Machine};
 use crate::export::{Nodes, create_privately, location};
+use crate::files::write_whole;
 use crate::lists::date;
 use crate::old_program::OldFlag;
 use crate::progress::showing_progress;
@@ -146,7 +147,7 @@ impl Options {
         runtime: &Runtime,
     ) -> Result<(SnapshotRows, Export)> {
         let folder = &self.destination;
-        fs::write(folder.join(UNFINISHED), snapshot.description())?;
+        write_whole(&folder.join(UNFINISHED), snapshot.description())?;
         let reaches_it = |it: &Export| it.reaches(snapshot);
         let kept = self.history.as_ref().and_then(|_| Export::at(place).ok()).filter(reaches_it);
         if !kept.as_ref().is_some_and(|it| it.kernels().all(|id| it.is_signed(id))) {

@@ -7,7 +7,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crank_audit::{Auditor, Export, ObjectStore, Progress, Restored};
+use crank_audit::{Auditor, Export, ObjectStore, Progress, Restored, SnapshotCut};
 use crank_control::{Fact, Map, StandbyGroup};
 use crank_kernel::{Hash, KernelId, Members, Sandbox, Standbys};
 use crank_node::SavedLog;
@@ -110,10 +110,14 @@ fn origin_of(map: &Map) -> Option<Origin> {
 }
 
 /// What a recovery adds to the next generation's map. That generation claims a store of its own, and lists no snapshot that is lost.
-pub fn facts_of_recovery(accepted: Hash, lost: &[&crank_audit::SnapshotCut]) -> Vec<Fact> {
+pub fn facts_of_recovery(
+    old: &Map,
+    accepted: Hash,
+    snapshots: (&[&SnapshotCut], &[&SnapshotCut]),
+) -> Vec<Fact> {
     let accepted = Fact::Note(ACCEPTED_NOTE.into(), Some(accepted.0.to_vec().into()));
     let facts = [accepted, Fact::Note(crate::custody::STORE_NOTE.into(), None)].into_iter();
-    facts.chain(lost.iter().map(|it| snapshot_notes::removal(it))).collect()
+    facts.chain(snapshot_notes::after_recovery(old, snapshots)).collect()
 }
 
 /// Whether a map's generation began with the recovery whose report has this hash.

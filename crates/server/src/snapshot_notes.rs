@@ -7,11 +7,14 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use crank_audit::{Export, SnapshotCut};
 use crank_control::{Fact, Map};
+use crank_kernel::Imbalance;
 use crank_storage::{Store, StoreError};
 
 pub const NOTES: &str = "snapshot/";
 /// Every node keeps the map in memory and writes it whole. This is some 3,000 snapshots of 64 kernels.
 pub const NOTES_BYTES_MAX: usize = 4 << 20;
+/// The note with the imbalance of the last close. It outlasts that snapshot's own.
+const IMBALANCE: &str = "imbalance";
 
 /// The snapshots that the shared store is known to describe.
 #[derive(Default)]
@@ -51,8 +54,28 @@ pub fn was_dropped(map: &Map, id: &str) -> bool {
     map.has_struck_out(&format!("{NOTES}{id}"))
 }
 
-pub fn removal(snapshot: &SnapshotCut) -> Fact {
+fn removal(snapshot: &SnapshotCut) -> Fact {
     Fact::Note(format!("{NOTES}{}", snapshot.id), None)
+}
+
+/// The imbalance of the last close, if it is known. No export says how the books stood then.
+pub fn last_imbalance(map: &Map) -> Option<Imbalance> {
+    let noted = map.note(IMBALANCE).and_then(|note| postcard::from_bytes(note).ok());
+    noted.or((!crate::restoring::is_restored(map)).then(Default::default))
+}
+
+pub fn note_of_imbalance(imbalance: Option<Imbalance>) -> Fact {
+    let note = imbalance.map(|it| postcard::to_allocvec(&it).expect("it encodes").into());
+    Fact::Note(IMBALANCE.into(), note)
+}
+
+/// What a recovery that keeps and loses these snapshots notes. The imbalance stands only if it is still that of the last close.
+pub fn after_recovery(old: &Map, (kept, lost): (&[&SnapshotCut], &[&SnapshotCut])) -> Vec<Fact> {
+    let listed = BTreeSet::from_iter(snapshots_in(old).map(|it| it.id));
+    let unlisted = kept.iter().filter(|it| !listed.contains(&it.id));
+    let has_same_closes = !unlisted.chain(lost).any(|it| it.close);
+    let imbalance = note_of_imbalance(last_imbalance(old).filter(|_| has_same_closes));
+    lost.iter().map(|it| removal(it)).chain([imbalance]).collect()
 }
 
 fn encode(snapshot: &SnapshotCut) -> Vec<u8> {
@@ -83,4 +106,24 @@ pub fn restored(export: &Export, store: &dyn Store) -> Vec<Fact> {
         }
     }
     facts
+}
+
+#[test]
+fn a_recovery_keeps_the_last_imbalance_only_with_its_close() {
+    let (name, peer, url, zone, release) = Default::default();
+    let charter = crank_control::Charter { name, id: 7, kernel: crank_kernel::Settings::new(1) };
+    let founder = crank_control::Profile { peer, url, zone, release, rules: 1 };
+    let mut map = Map::found(charter, vec![founder], 1);
+    let noted = |map: &Map, snapshots| match after_recovery(map, snapshots).pop() {
+        Some(Fact::Note(_, note)) => note.map(|it| postcard::from_bytes::<Imbalance>(&it).unwrap()),
+        other => panic!("{other:?}"),
+    };
+    assert_eq!(noted(&map, (&[], &[])), Some(Imbalance::default()));
+
+    let [close, plain] = [true, false].map(|it| SnapshotCut::new(it.to_string(), it, &[]));
+    let (close, plain, sum) = ([&close], [&plain], postcard::from_bytes(&[5]).ok());
+    assert_eq!(noted(&map, (&close, &[])), None, "the map has not heard of that close");
+    map.apply(map.propose(vec![note(close[0]), note(plain[0]), note_of_imbalance(sum)]));
+    assert_eq!(noted(&map, (&close, &plain)), sum);
+    assert_eq!(noted(&map, (&plain, &close)), None);
 }

@@ -33,6 +33,19 @@ pub struct Earlier {
     pub seam: Option<Hash>,
     /// The runs of the old index that end in it. Feeds and look-ups need them, and only the earlier program can compute them.
     pub index: Bytes,
+    /// Beside a `seam`: of the runs in this segment and all before it.
+    pub index_digest: IndexDigest,
+}
+
+/// Stands for the runs of an old index, in the digest that replicas sign.
+#[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct IndexDigest(Hash);
+
+impl IndexDigest {
+    /// Takes in the hash of one segment's runs. The segment at the seam comes first, and the oldest last.
+    pub fn add(&mut self, runs: Hash) {
+        self.0 = Hash::of([self.0.0, runs.0].as_flattened());
+    }
 }
 
 impl Earlier {
@@ -47,10 +60,10 @@ impl Earlier {
         Ok(Summary { digest: self.digest(), ..self.after.clone() })
     }
 
-    /// The history's digest at its end. Later signatures thereby cover the conversion too.
+    /// The history's digest at its end. Later signatures thereby cover the conversion and the index too.
     pub(crate) fn digest(&self) -> Hash {
-        let old = self.after.digest;
-        self.seam.as_ref().map_or(old, |seam| Hash::of([old.0, seam.0].as_flattened()))
+        let (old, IndexDigest(index)) = (self.after.digest, self.index_digest);
+        self.seam.as_ref().map_or(old, |seam| Hash::of([old.0, seam.0, index.0].as_flattened()))
     }
 
     pub(crate) fn hash(&self, kernel: KernelId, batch: BatchIndex) -> Result<Option<Hash>, Damage> {

@@ -10,9 +10,9 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use crank_kernel::{Fault, Hash, KernelId, Mark, Sandbox, Seam, Time};
-use crank_storage::checkpoint::{CheckpointError, PieceId, landmark};
+use crank_storage::checkpoint::{CheckpointError, Manifest, PieceId, landmark};
 use crank_storage::segment::{self, Segment, Span};
-use crank_storage::{Damage, Earlier, Store, envelope, first_checkpoint, format7};
+use crank_storage::{Damage, Earlier, IndexDigest, Store, envelope, first_checkpoint, format7};
 use rayon::prelude::*;
 
 use self::old_kernel::OldCheckpoint;
@@ -58,6 +58,8 @@ pub struct Begun {
     listing: Listing,
     pieces: BTreeSet<PieceId>,
     seam: Mark,
+    /// Of the converted checkpoint. The digest in it has yet to cover the index.
+    manifest: Manifest,
     /// The last first.
     written: Vec<Span>,
     old_secrets: Vec<String>,
@@ -137,10 +139,9 @@ impl Conversion<'_> {
         for (piece, file) in files {
             self.put(&mut listing, piece.name(), file)?;
         }
-        self.put(&mut listing, landmark::name(batch), manifest.encode())?;
-        let last = Ok(segment.attested(manifest.checkpoint.root, Vec::new()));
         let mut written = Vec::new();
-        for segment in [last].into_iter().chain(holders.map(|it| Segment::wrapping(id, it))) {
+        for segment in [Ok(segment)].into_iter().chain(holders.map(|it| Segment::wrapping(id, it)))
+        {
             let segment = segment.map_err(damaged(id))?;
             self.put(&mut listing, segment.span().name(), segment.encode())?;
             written.push(segment.span());
@@ -148,7 +149,7 @@ impl Conversion<'_> {
         let pieces = pieces.into_keys().collect();
         let old_secrets = modules_with_old_secrets(&converted.kernel);
         let old_secrets = old_secrets.map_err(|fault| ConversionError::Fault(id, fault))?;
-        Ok(Begun { listing, pieces, seam: converted.kernel.mark(), written, old_secrets })
+        Ok(Begun { listing, pieces, seam: converted.kernel.mark(), manifest, written, old_secrets })
     }
 
     /// As many of the last segments as it takes to hold these pieces, the last first.
@@ -191,19 +192,18 @@ impl Conversion<'_> {
     fn finish(
         &self,
         old: &OldKernel<'_>,
-        Begun { mut listing, mut pieces, written, .. }: Begun,
+        Begun { mut listing, mut pieces, manifest, written, .. }: Begun,
         mut index: impl FnMut(Span) -> std::result::Result<Bytes, Damage>,
     ) -> Result<Listing> {
+        let (id, mut index_digest) = (old.id(), IndexDigest::default());
         let mut put = |listing: &mut Listing, segment: Segment| {
-            let span = segment.span();
-            let segment = index(span).map(|runs| segment.with_index(runs));
-            self.put(listing, span.name(), segment.map_err(damaged(old.id()))?.encode())
+            let (span, runs) = (segment.span(), index(segment.span()).map_err(damaged(id))?);
+            index_digest.add(Hash::of(&runs));
+            self.put(listing, span.name(), segment.with_index(runs).encode())
         };
-        // They hold a whole checkpoint, so they were not kept in memory.
         for &span in &written {
-            let file = self.store.get(&listing.path(&span.name())).map_err(ExportError::from)?;
-            let segment = Segment::decode_as(old.id(), span, &file.unwrap_or_default());
-            put(&mut listing, segment.map_err(damaged(old.id()))?)?;
+            let segment = self.read_back(&listing, span)?;
+            put(&mut listing, segment)?;
         }
         for earlier in old.history().skip(written.len()) {
             let mut earlier = match earlier {
@@ -227,8 +227,37 @@ impl Conversion<'_> {
             let segment = Segment::wrapping(old.id(), earlier).map_err(damaged(old.id()))?;
             put(&mut listing, segment)?;
         }
+        self.close_seam(&mut listing, (written[0], manifest), index_digest)?;
         remove_unlisted(self.store, &listing)?;
         Ok(listing)
+    }
+
+    /// Has the digest at the seam cover the index, and writes all that has that digest.
+    fn close_seam(
+        &self,
+        listing: &mut Listing,
+        (span, mut manifest): (Span, Manifest),
+        index_digest: IndexDigest,
+    ) -> Result<()> {
+        let (id, last) = (listing.kernel, self.read_back(listing, span)?);
+        let last = Earlier { index_digest, ..last.earlier().map_err(damaged(id))?.clone() };
+        let last = Segment::wrapping(id, last).map_err(damaged(id))?;
+        manifest.summary = last.summary(span.last).map_err(damaged(id))?;
+        manifest.checkpoint.history = manifest.summary.fingerprint();
+        listing.digest = Text(manifest.summary.digest);
+        self.put(
+            listing,
+            span.name(),
+            last.attested(manifest.checkpoint.root, Vec::new()).encode(),
+        )?;
+        self.put(listing, landmark::name(span.last), manifest.encode())
+    }
+
+    /// The last segments hold a whole checkpoint, so they are not kept in memory.
+    fn read_back(&self, listing: &Listing, span: Span) -> Result<Segment> {
+        let file = self.store.get(&listing.path(&span.name())).map_err(ExportError::from)?;
+        Segment::decode_as(listing.kernel, span, &file.unwrap_or_default())
+            .map_err(damaged(listing.kernel))
     }
 
     fn refused_calls(&self, old: &OldKernel<'_>) -> Result<BTreeSet<String>> {

@@ -111,7 +111,15 @@ impl<'a> OldKernel<'a> {
             Some(self.segment(&end).map(|(segment, before)| {
                 after = before;
                 let (manifest, pieces, seam, index) = Default::default();
-                Earlier { segment, after: end, manifest, pieces, seam, index }
+                Earlier {
+                    segment,
+                    after: end,
+                    manifest,
+                    pieces,
+                    seam,
+                    index,
+                    index_digest: Default::default(),
+                }
             }))
         })
     }

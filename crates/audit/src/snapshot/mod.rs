@@ -71,6 +71,21 @@ impl SnapshotCut {
         self.kernels.get(kernel.0 as usize) == Some(&SnapshotEnd::new(batch, hash))
     }
 
+    /// Fails if it lies before a kernel's upgrade, which ends at this batch.
+    pub(crate) fn check_is_after(
+        &self,
+        (kernel, seam): (KernelId, BatchIndex),
+    ) -> Result<(), String> {
+        if self.batch(kernel) >= seam {
+            return Ok(());
+        }
+        Err(format!(
+            "snapshot {} is from before an upgrade; `crank snapshot --check` checks the tables that were \
+             written then, and the old program reads it in what `crank history earlier` unpacks",
+            self.id
+        ))
+    }
+
     pub(crate) fn absent_from(&self, kernel: KernelId) -> String {
         format!(
             "the history of kernel {kernel} does not hold snapshot {}: it ends before that, is \
@@ -141,6 +156,9 @@ impl Auditor<'_> {
     }
 
     fn kernel_at(&self, snapshot: &SnapshotCut, id: KernelId) -> Result<Kernel, AuditError> {
+        snapshot
+            .check_is_after((id, self.history.outline(id)?.seam))
+            .map_err(AuditError::Absent)?;
         let kernel = self.cursor_after(id, snapshot.batch(id))?.kernel;
         let is_it = snapshot.ends_with(id, kernel.batch(), kernel.hash());
         is_it.then_some(kernel).ok_or_else(|| self.absent(snapshot.absent_from(id)))

@@ -5,15 +5,23 @@
 
 pub(crate) mod file;
 mod requests;
+mod tries;
 
+use std::fs;
+use std::io::ErrorKind;
 use std::path::Path;
 
 use crank_abi::{home_id, parse_branch_id};
-use crank_kernel::{BatchIndex, Content, Delivery, Invocation, KernelId, Request};
+use crank_kernel::{
+    BatchIndex, Content, Delivery, DeliveryId, Input, Invocation, KernelId, Outcome, Redo, Request,
+    Time,
+};
 use serde::Serialize;
 
 use self::file::{Cell, Table};
 use self::requests::OpenRequests;
+use self::tries::LastTries;
+use crate::given_up::id_of;
 use crate::legend::Legend;
 use crate::sweep::Stint;
 use crate::{AuditError, Auditor, DeliveryView, Json, MessageView, OutcomeView, Period};
@@ -47,6 +55,9 @@ const TABLES: [(&str, &str); 3] = [
     ),
 ];
 
+/// The folder in which tables are written, so that no query meets half of one.
+const UNFINISHED: &str = "unfinished";
+
 /// How many rows each table has.
 #[derive(Debug, Clone, Copy, Default, Serialize)]
 #[allow(missing_docs, reason = "the tables' names")]
@@ -72,7 +83,21 @@ impl Auditor<'_> {
     /// Writes the tables of one kernel, or of all, into a folder that has none yet.
     pub fn tabulate(&self, only: Option<KernelId>, folder: &Path) -> Result<Tabulated, AuditError> {
         let periods = self.kernels(only).into_iter().map(|kernel| (kernel, Period::default()));
-        self.tabulate_periods(periods, Scope::All, folder)
+        // Files of an earlier, shorter history would repeat some rows.
+        if let Some(table) = TABLES.iter().map(|it| folder.join(it.0)).find(|it| it.exists()) {
+            return Err(unwritable(&table, std::io::Error::from(ErrorKind::AlreadyExists)));
+        }
+        let draft = folder.join(UNFINISHED);
+        let remove_draft = || TABLES.map(|it| _ = fs::remove_dir_all(draft.join(it.0)));
+        remove_draft();
+        let rows = self.tabulate_periods(periods, Scope::All, &draft).and_then(|rows| {
+            let publish = |(name, _): &(&str, _)| fs::rename(draft.join(name), folder.join(name));
+            TABLES.iter().try_for_each(publish).map_err(|it| unwritable(folder, it))?;
+            Ok(rows)
+        });
+        remove_draft();
+        _ = fs::remove_dir(draft);
+        rows
     }
 
     /// Writes the events up to a cut, and those of commits that the cut takes in though their batches come after it.
@@ -101,10 +126,9 @@ impl Auditor<'_> {
             legs.extend(self.legs(kernel, period)?);
         }
         for (name, _) in TABLES {
-            // Files of an earlier, shorter history would repeat some rows.
             let table = folder.join(name);
-            std::fs::create_dir_all(folder)
-                .and_then(|()| std::fs::create_dir(&table))
+            fs::create_dir_all(folder)
+                .and_then(|()| fs::create_dir(&table))
                 .map_err(|error| unwritable(&table, error))?;
         }
         let mut all = Tabulated::default();
@@ -125,17 +149,27 @@ impl Auditor<'_> {
     ) -> Result<[u64; 3], AuditError> {
         let mut cursor = self.cursor(stint.start.kernel, stint.start.from)?;
         let (mut legend, mut rows, mut seen) = (Legend::of(&cursor.kernel), [0; 3], Vec::new());
-        let mut requests = OpenRequests::new(self.history, cursor.id);
+        let mut requests = OpenRequests::new(*self, cursor.id);
+        let mut tries = LastTries::default();
         for leg in stint {
             let mut files =
                 Files::create(folder, &format!("{:04}-{:016}", leg.kernel.0, leg.from.next().0))?;
             while cursor.batch() < leg.until {
                 let index = cursor.batch().next();
-                cursor.peek()?.into_iter().for_each(|batch| requests.add(index, batch));
+                let batch = cursor.peek()?;
+                batch.into_iter().for_each(|batch| requests.add(index, batch));
+                let inputs = batch.iter().flat_map(|it| &it.inputs);
+                let unrun = Vec::from_iter(inputs.filter_map(|input| match input {
+                    Input::Redo(redo) => Some((Redo::clone(redo), redo.outcome.clone()?)),
+                    _ => None,
+                }));
                 let outputs = cursor.step(Some(&mut |delivery| seen.push(delivery)))?;
                 let notices = outputs.map(|it| it.notices).unwrap_or_default();
                 requests.note_saved(&notices);
+                tries.follow(self, (cursor.id, index), cursor.kernel.is_redoing())?;
+                let positions = seen.len() as u64..;
                 for mut delivery in seen.drain(..) {
+                    tries.disown(&mut delivery);
                     legend.learn(&delivery, &cursor.kernel);
                     let id =
                         delivery.admitted.or(delivery.finished).filter(|_| scope == Scope::All);
@@ -148,6 +182,15 @@ impl Auditor<'_> {
                         let added = files.add(row, key.as_deref(), &legend, scope);
                         added.map_err(|error| unwritable(folder, error))?;
                     }
+                }
+                // A redo's request is refused if its key has passed to another.
+                let is_saved = |(redo, _): &(Redo, _)| requests.is_saved(id_of(cursor.id, redo));
+                let unrun = unrun.into_iter().filter(|it| scope == Scope::All && is_saved(it));
+                for (position, (redo, outcome)) in positions.zip(unrun) {
+                    let place = DeliveryId { kernel: cursor.id, batch: index, position };
+                    let added =
+                        files.add_unrun((place, cursor.kernel.pressure().time), &redo, &outcome);
+                    added.map_err(|error| unwritable(folder, error))?;
                 }
                 requests.forget_answered(&notices);
             }
@@ -221,12 +264,8 @@ impl Files {
             (None, MessageView::Reply(outcome)) if answered.is_some() => Some(outcome),
             (outcome, _) => outcome.as_ref(),
         };
-        let (status, result, failure) = match outcome {
-            Some(OutcomeView::Returned { result }) => (Some("returned"), Some(result), None),
-            Some(OutcomeView::Failed { failure }) => (Some("failed"), None, Some(failure)),
-            Some(OutcomeView::Stalled { failure }) => (Some("stalled"), None, Some(failure)),
-            None => (None, None, it.failure.as_ref()),
-        };
+        let failure = it.failure.as_ref().map(|it| &*it.message);
+        let [status, result, failure] = ending(outcome, failure);
         let own = [
             it.cause.as_deref().into(),
             it.request.as_deref().into(),
@@ -235,9 +274,9 @@ impl Files {
             it.handler.as_ref().map(|handler| &*handler.method).into(),
             json(it.handler.as_ref().map(|handler| &handler.argument)),
             json(reply.as_ref()),
-            status.into(),
-            json(result),
-            failure.map(|failure| &*failure.message).into(),
+            status,
+            result,
+            failure,
             it.fuel.into(),
             key.into(),
             answered.as_deref().into(),
@@ -260,6 +299,44 @@ impl Files {
         }
         Ok(())
     }
+
+    /// Adds the row of a request to which a recovery has given its outcome without a delivery. It comes after its batch's others.
+    fn add_unrun(
+        &mut self,
+        (place, time): (DeliveryId, Time),
+        redo: &Redo,
+        outcome: &Outcome,
+    ) -> parquet::errors::Result<()> {
+        let (Redo { request, .. }, outcome, none) = (redo, outcome.into(), Cell::Text(None));
+        let (id, key) = (id_of(place.kernel, redo).to_string(), request.key().to_string());
+        let (actor, argument) = (request.address(), Json::of(request.argument()));
+        let when =
+            [u64::from(place.kernel.0), place.batch.0, place.position, time.0].map(Cell::from);
+        let call =
+            [&id, "start", request.principal(), request.method(), argument.text()].map(Cell::from);
+        let cells: [&[Cell<'_>]; _] = [
+            &[none],
+            &when,
+            &whose(Some((actor.actor_type, actor.id))),
+            &[none],
+            &call,
+            &[none],
+            &ending(Some(&outcome), None),
+            &[Cell::Number(0), (&*key).into(), (&*id).into()],
+        ];
+        self.0[0].add(cells.into_iter().flatten())
+    }
+}
+
+/// The columns `status`, `result` and `failure`. A crank may fail and have no outcome yet.
+fn ending<'a>(outcome: Option<&'a OutcomeView>, failure: Option<&'a str>) -> [Cell<'a>; 3] {
+    let (status, result, failure) = match outcome {
+        Some(OutcomeView::Returned { result }) => (Some("returned"), Some(result), None),
+        Some(OutcomeView::Failed { failure }) => (Some("failed"), None, Some(&*failure.message)),
+        Some(OutcomeView::Stalled { failure }) => (Some("stalled"), None, Some(&*failure.message)),
+        None => (None, None, failure),
+    };
+    [status.into(), json(result), failure.into()]
 }
 
 /// Sees to it that the row which answers a request names that request's actor, method and argument.

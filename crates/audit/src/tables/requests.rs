@@ -5,11 +5,12 @@ use std::collections::BTreeMap;
 use crank_kernel::{Attempt, Batch, BatchIndex, KernelId, KeyDigest, Notice, Request, RequestId};
 use crank_storage::segment::Span;
 
-use crate::{Finding, History};
+use crate::given_up::first_form;
+use crate::{Auditor, Finding};
 
 /// The requests of one kernel that have come in and have not been answered, as a replay goes along.
 pub(super) struct OpenRequests<'a> {
-    history: &'a dyn History,
+    auditor: Auditor<'a>,
     kernel: KernelId,
     /// Those that have been neither saved nor refused.
     waiting: BTreeMap<Attempt, Request>,
@@ -19,8 +20,8 @@ pub(super) struct OpenRequests<'a> {
 }
 
 impl<'a> OpenRequests<'a> {
-    pub fn new(history: &'a dyn History, kernel: KernelId) -> Self {
-        Self { history, kernel, waiting: BTreeMap::new(), saved: BTreeMap::new(), earlier: None }
+    pub fn new(auditor: Auditor<'a>, kernel: KernelId) -> Self {
+        Self { auditor, kernel, waiting: BTreeMap::new(), saved: BTreeMap::new(), earlier: None }
     }
 
     /// Takes in the inputs of the batch that is about to run.
@@ -45,6 +46,11 @@ impl<'a> OpenRequests<'a> {
         }
     }
 
+    /// Whether it has been saved, and not yet forgotten.
+    pub fn is_saved(&self, id: RequestId) -> bool {
+        self.saved.contains_key(&id)
+    }
+
     /// Forgets those that it has answered.
     pub fn forget_answered(&mut self, notices: &[Notice]) {
         for notice in notices {
@@ -60,7 +66,7 @@ impl<'a> OpenRequests<'a> {
             return Ok(Some(request.clone()));
         }
         // It came in with the batch that admitted it, or a little before.
-        let outline = self.history.outline(self.kernel)?;
+        let outline = self.auditor.history.outline(self.kernel)?;
         let spans = outline.spans.iter().rev().skip_while(|it| it.first > id.batch);
         for &span in spans.take_while(|it| it.last > outline.seam) {
             if let Some(request) = self.requests_in(span)?.get(&id.key).cloned() {
@@ -68,18 +74,19 @@ impl<'a> OpenRequests<'a> {
                 return Ok(Some(request));
             }
         }
-        Ok(None)
+        // Its batch was lost, and a client's record has brought it back.
+        Ok(self.auditor.redo_of(id)?.map(|(_, redo)| redo.request))
     }
 
     fn requests_in(&mut self, span: Span) -> Result<&BTreeMap<KeyDigest, Request>, Finding> {
         if self.earlier.as_ref().is_none_or(|it| it.0 != span) {
             let unreadable =
                 |why: String| Finding::in_file(self.kernel, span.first, &span.name(), why);
-            let batches = self.history.segment(self.kernel, span)?.batches();
+            let batches = self.auditor.history.segment(self.kernel, span)?.batches();
             let mut requests = BTreeMap::new();
             for recorded in batches.map_err(|it| unreadable(it.to_string()))? {
-                let batch =
-                    Batch::decode(&recorded.batch).map_err(|it| unreadable(it.to_string()))?;
+                let batch = Batch::decode(&recorded.batch).and_then(first_form);
+                let batch = batch.map_err(|it| unreadable(it.to_string()))?;
                 let own = batch.inputs.iter().filter_map(|it| it.request());
                 requests.extend(own.map(|it| (it.digest(), it.clone())));
             }

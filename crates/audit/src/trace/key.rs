@@ -3,13 +3,13 @@
 //! The key is among the inputs of its actor's kernel, so only that kernel's segments are read, side by side. What became
 //! of the attempt takes a replay from the checkpoint before it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crank_kernel::{
     ActorId, Attempt, Batch, BatchIndex, KernelId, Key, Notice, Request, RequestId,
 };
 use crank_storage::segment::Span;
-use crank_storage::{Damage, format7};
+use crank_storage::{Damage, innermost_batches};
 use memchr::memmem::Finder;
 
 use crate::sweep::in_turns;
@@ -21,6 +21,8 @@ pub struct EarlierAttempt {
     pub request: RequestId,
     /// Who made it.
     pub principal: String,
+    /// The last batch of its format. The earlier program hands a period on to its own predecessor only if that ends by then.
+    pub until: BatchIndex,
 }
 
 impl Auditor<'_> {
@@ -73,23 +75,25 @@ impl Auditor<'_> {
         let search = |&span: &Span| {
             let unreadable = |why: Damage| Finding::in_file(kernel, span.first, &span.name(), why);
             let (segment, mut attempts) = (self.history.segment(kernel, span)?, Vec::new());
-            let old =
-                segment.earlier().and_then(|it| format7::Segment::decode(kernel, &it.segment));
-            let batches = old.and_then(|it| it.batches()).map_err(unreadable)?;
-            for (batch, recorded) in (span.first.0..).map(BatchIndex).zip(batches) {
-                for principal in principals_in(&recorded.bytes, actor, key) {
+            let old = segment.earlier().and_then(|it| innermost_batches(&it.segment));
+            let (format, batches) = old.map_err(unreadable)?;
+            for (batch, bytes) in (span.first.0..).map(BatchIndex).zip(batches) {
+                for principal in principals_in(&bytes, actor, key) {
                     let sent = Request::new(&principal, key, actor.address(), "", &[]);
                     let request = RequestId { kernel, batch, key: sent.digest() };
-                    attempts.push(EarlierAttempt { request, principal });
+                    attempts.push(EarlierAttempt { request, principal, until: span.last });
                 }
             }
-            Ok::<_, Finding>(attempts)
+            Ok::<_, Finding>((format, span.last, attempts))
         };
-        let mut attempts = Vec::new();
-        for found in in_turns(&spans, self.budget.jobs.get(), search) {
-            attempts.extend(found?);
-        }
-        Ok(attempts)
+        let found = in_turns(&spans, self.budget.jobs.get(), search);
+        let found = found.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let ends = BTreeMap::from_iter(found.iter().map(|&(format, last, _)| (format, last)));
+        let attempts = found.into_iter().flat_map(|(format, _, attempts)| {
+            let until = ends[&format];
+            attempts.into_iter().map(move |it| EarlierAttempt { until, ..it })
+        });
+        Ok(attempts.collect())
     }
 
     /// Each with its principal.
@@ -139,7 +143,7 @@ impl Auditor<'_> {
     }
 }
 
-/// Who seems to have used a key in a batch of the earlier format. There a request is a zero, its principal, its key and its actor.
+/// Who seems to have used a key in a batch of an earlier format. There a request is a zero, its principal, its key and its actor.
 fn principals_in(batch: &[u8], actor: &ActorId, key: &Key) -> BTreeSet<String> {
     let (sought, mut found) =
         (postcard::to_allocvec(&(key, actor)).expect("they encode"), BTreeSet::new());

@@ -217,12 +217,14 @@ impl<'a> Auditor<'a> {
         redone: BatchIndex,
     ) -> Result<BatchIndex, AuditError> {
         let mut cursor = self.cursor_after(request.kernel, BatchIndex(redone.0 - 1))?;
-        while let Some(outputs) = cursor.step(None)? {
-            if outputs.admitted.iter().any(|(key, _)| key == request.key) {
-                return Ok(outputs.batch);
+        let mut is_admitted = false;
+        while !is_admitted {
+            let mut note = |it: Delivery| is_admitted |= it.admitted == Some(request);
+            if cursor.step(Some(&mut note))?.is_none() {
+                return Ok(redone);
             }
         }
-        Ok(redone)
+        Ok(cursor.batch())
     }
 
     /// Brings up to so many of the kernels that a request will probably reach to its time, side by side.

@@ -1,7 +1,7 @@
 //! A split actor is shown whole, at a consistent cut, whichever batch is asked for.
 
 use crank_audit::Json;
-use crank_kernel::{BatchIndex, Delivery, DeliveryId, Source};
+use crank_kernel::{BatchIndex, Content, Delivery, DeliveryId, Source};
 use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, actor};
@@ -77,9 +77,24 @@ fn a_split_firms_totals_are_what_its_trades_add_up_to_at_a_consistent_cut() {
                     assert!(is_before(cause), "at {batch}, {} has no cause", delivery.id);
                 }
             }
+            // A commit on its way counts. If its root is on a kernel that is not shown, that may have been decided after the cut.
+            let mut sums = vec![shown.map(gain).sum::<i64>()];
+            for it in record.deliveries.iter().filter(|it| !is_before(it.id)) {
+                let has_voted = it.resumed.iter().all(|vote| is_before(*vote));
+                let is_commit = has_voted && it.content == Content::Transaction("commit".into());
+                let Source::Delivery(root) = it.source else { continue };
+                if is_commit && is_before(root) && gain(it) != 0 {
+                    let with = Vec::from_iter(sums.iter().map(|sum| sum + gain(it)));
+                    sums.retain(|_| end(root).is_none());
+                    sums.extend(with);
+                }
+            }
             match &snapshot.totals {
                 Some(totals) => {
-                    assert_eq!(totals["cash"] as i64, shown.map(gain).sum::<i64>(), "at {batch}");
+                    assert!(
+                        sums.contains(&(totals["cash"] as i64)),
+                        "at {batch}: {totals:?}, {sums:?}"
+                    );
                     with_totals += 1;
                 }
                 None => assert!(snapshot.branches.is_empty(), "no totals at {batch}"),

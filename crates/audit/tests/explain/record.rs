@@ -83,6 +83,12 @@ impl Record {
         Auditor { history: self, sandbox: &self.sandbox, progress: &self.progress, budget }
     }
 
+    /// Has a kernel's history go on as another's after a batch.
+    pub fn borrow_segments(&mut self, other: &Self, kernel: usize, after: BatchIndex) {
+        let theirs = other.kernels[kernel].segments.iter().filter(|it| it.0.first > after);
+        self.kernels[kernel].segments.extend(theirs.map(|(span, it)| (*span, it.clone())));
+    }
+
     /// Gives a checkpoint the records and the root of another history's.
     pub fn borrow_checkpoint(&mut self, other: &Self, kernel: usize, batch: BatchIndex) {
         let theirs = other.kernels[kernel].checkpoints[&batch].clone();

@@ -1,18 +1,21 @@
-//! Auditors are told what clients were told, on the oracle's programs: with crowded actors, cancels, outages and deploys.
+//! Auditors are told what clients were told, on the oracle's programs: with crowded actors, cancels, outages, deploys and recoveries.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::ops::Range;
+use std::path::Path;
 use std::sync::LazyLock;
 
 use crank_audit::{Json, Period, Subject, WhatIf};
 use crank_kernel::{
-    Batch, Candidate, Content, Delivery, InFlightKind, Kernel, KernelId, Notice, Outcome, Request,
-    RequestId, Settings, Source,
+    ActorId, Batch, BatchIndex, Candidate, Content, Delivery, InFlightKind, Kernel, KernelId,
+    Notice, Outcome, Request, RequestId, Settings, Source,
 };
-use crank_oracle::{App, Feature, Story};
+use crank_oracle::{App, Feature, Loss, Story};
 use parquet::file::reader::SerializedFileReader;
 use parquet::record::Field;
+use rayon::prelude::*;
+use serde_json::json;
 
 use crate::record::Record;
 
@@ -27,7 +30,10 @@ struct Told {
 
 impl Told {
     fn new(name: String, story: &Story) -> Self {
-        let logs = story.record(&APP).unwrap_or_else(|it| panic!("{name}: {it}"));
+        Self::of(story.record(&APP).unwrap_or_else(|it| panic!("{name}: {it}")), name)
+    }
+
+    fn of(logs: Vec<Vec<Batch>>, name: String) -> Self {
         let record = Record::run_in(APP.sandbox().clone(), &logs, Settings::new(logs.len() as u32));
         Self { name, logs, record }
     }
@@ -36,21 +42,38 @@ impl Told {
         Self::new(text.into(), &text.parse().unwrap())
     }
 
-    /// Some drawn ones, and one in which requests move to the kernel of a crowded cell.
-    fn all(seeds: Range<u64>) -> impl Iterator<Item = Self> {
+    /// Requests move to the kernel of a crowded cell, while a workflow sleeps there across several checkpoints.
+    fn crowd() -> Self {
         let cells = String::from_iter((0..9).map(|it| format!("cell c{it}\n")));
         let request = |it| {
             let (at, end) = (it / 4, if it % 7 == 6 { "fail" } else { "" });
             let shared = "set emit timer 5 { emit } send c8 { }";
             format!("at {at} r{it} run c{} call c0 {{ {shared} }} {end}\n", 1 + it % 7)
         };
-        let crowd = format!("kernels 3\n{cells}{}", String::from_iter((0..40).map(request)));
+        let sleeper = "at 0 sleeper relay c0 sleep 300\n";
+        let crowd =
+            format!("kernels 3\n{cells}{sleeper}{}", String::from_iter((0..40).map(request)));
         let crowd = Self::new("the crowd".into(), &crowd.parse().unwrap());
         let is_move =
             |it: &Delivery| it.content == Content::Transaction("decide this request here".into());
         assert!(crowd.record.deliveries.iter().any(is_move), "no request has moved");
-        let drawn = |it| Self::new(format!("seed {it}"), &Story::draw(it, &Feature::all(), None));
-        [crowd].into_iter().chain(seeds.map(drawn))
+        crowd
+    }
+
+    /// That one and some drawn ones. Half as many again have chains of forwards, and have been through recoveries.
+    fn all(seeds: Range<u64>) -> impl ParallelIterator<Item = Self> {
+        let story = |seed| Story::draw(seed, &Feature::all(), None);
+        let recovered = move |seed: u64| {
+            let loss = [Loss::Batches, Loss::Nothing, Loss::Batches, Loss::NothingTwice]
+                [seed as usize % 4];
+            let logs = story(seed).with_relays().record_recovered(&APP, (loss, seed));
+            let name = format!("seed {seed} after {loss:?}");
+            Self::of(logs.unwrap_or_else(|it| panic!("{name}: {it}")), name)
+        };
+        let recovered = (seeds.start..seeds.end / 2).into_par_iter().map(recovered);
+        let drawn =
+            seeds.into_par_iter().map(move |it| Self::new(format!("seed {it}"), &story(it)));
+        rayon::iter::once(Self::crowd()).chain(drawn).chain(recovered)
     }
 
     fn new_kernel(&self, id: usize) -> Kernel {
@@ -75,7 +98,12 @@ impl Told {
     }
 
     fn what_if(&self, candidate: &Candidate) -> WhatIf {
-        let tried = self.record.auditor(1).what_if(candidate, None, Period::default(), usize::MAX);
+        self.what_if_on(1, candidate)
+    }
+
+    fn what_if_on(&self, jobs: usize, candidate: &Candidate) -> WhatIf {
+        let tried =
+            self.record.auditor(jobs).what_if(candidate, None, Period::default(), usize::MAX);
         tried.unwrap_or_else(|it| panic!("{}: {it}", self.name))
     }
 }
@@ -89,20 +117,52 @@ fn candidate(word: &str, other: &str) -> Candidate {
     Candidate::load(APP.sandbox(), &module).unwrap()
 }
 
+/// The texts and numbers in each row of a table.
+fn rows_in(table: &Path) -> Vec<BTreeMap<String, String>> {
+    let files = fs::read_dir(table).unwrap().map(|it| File::open(it.unwrap().path()).unwrap());
+    let text = |(name, cell)| match cell {
+        Field::Str(text) => Some((name, text)),
+        Field::Long(number) => Some((name, number.to_string())),
+        _ => None,
+    };
+    let rows = files.flat_map(|it| SerializedFileReader::new(it).unwrap());
+    rows.map(|it| it.unwrap().into_columns().into_iter().filter_map(text).collect()).collect()
+}
+
 #[test]
 fn what_if_with_the_module_that_ran_finds_no_difference() {
     let candidate = candidate("emitted", "emitted");
-    for told in Told::all(0..150) {
+    Told::all(0..150).for_each(|told| {
         let tried = told.what_if(&candidate);
         let first = serde_json::to_string(&tried.differences.first()).unwrap();
         assert_eq!((tried.different, tried.skipped), (0, 0), "{}: {first}", told.name);
-    }
+    });
+}
+
+#[test]
+fn what_if_counts_each_delivery_once_on_any_number_of_threads() {
+    let candidates = [candidate("emitted", "emitted"), candidate("emitted", "EMITTED")];
+    Told::all(0..24).for_each(|told| {
+        for candidate in &candidates {
+            let [alone, shared] = [1, 32].map(|jobs| {
+                let WhatIf { same, different, skipped, differences } =
+                    told.what_if_on(jobs, candidate);
+                (
+                    same,
+                    different,
+                    skipped,
+                    Vec::from_iter(differences.iter().map(|it| it.delivery.id)),
+                )
+            });
+            assert_eq!(alone, shared, "{}", told.name);
+        }
+    });
 }
 
 #[test]
 fn what_if_finds_a_planted_change_wherever_it_would_have_shown() {
     let candidate = candidate("emitted", "EMITTED");
-    for told in Told::all(0..60) {
+    Told::all(0..60).for_each(|told| {
         let tried = told.what_if(&candidate);
         let found = tried.differences.iter().flat_map(|it| &it.recorded.events);
         let found = BTreeSet::from_iter(found.map(|it| it.data.text()));
@@ -111,7 +171,7 @@ fn what_if_finds_a_planted_change_wherever_it_would_have_shown() {
             // A workflow that has differed once is not played further.
             assert!(found.contains(data.text()) || tried.skipped > 0, "{}: {data}", told.name);
         }
-    }
+    });
 }
 
 #[test]
@@ -138,20 +198,10 @@ fn what_if_tries_a_transaction_that_a_part_has_failed_whole() {
 
 #[test]
 fn each_answered_request_has_one_row_with_its_key_method_and_result() {
-    for told in Told::all(0..60) {
-        let (folder, mut rows) = (tempfile::tempdir().unwrap(), Vec::new());
+    Told::all(0..60).for_each(|told| {
+        let folder = tempfile::tempdir().unwrap();
         told.record.auditor(4).tabulate(None, folder.path()).unwrap();
-        for file in fs::read_dir(folder.path().join("deliveries")).unwrap() {
-            let file = File::open(file.unwrap().path()).unwrap();
-            for row in SerializedFileReader::new(file).unwrap() {
-                let text = |(name, cell)| match cell {
-                    Field::Str(text) => Some((name, text)),
-                    _ => None,
-                };
-                let cells = row.unwrap().into_columns().into_iter();
-                rows.push(BTreeMap::<String, _>::from_iter(cells.filter_map(text)));
-            }
-        }
+        let rows = rows_in(&folder.path().join("deliveries"));
         for (id, (request, outcome)) in told.answers() {
             let only = |column: &str, wanted: &[&str]| {
                 let own = rows.iter().filter(|it| it.get(column) == Some(&id.to_string()));
@@ -170,25 +220,34 @@ fn each_answered_request_has_one_row_with_its_key_method_and_result() {
             };
             assert_eq!(only("answered", &["status", "result"]), ending, "{}", told.name);
         }
-    }
+    });
 }
 
 #[test]
 fn a_trace_has_its_request_all_its_events_and_timers_and_nothing_pending() {
-    for told in Told::all(0..25) {
+    Told::all(0..25).for_each(|told| {
         let (deliveries, auditor) = (&told.record.deliveries, told.record.auditor(1));
         let by_id = BTreeMap::from_iter(deliveries.iter().map(|it| (it.id, it)));
         let causes = |it: &Delivery| {
             let cause = |it: &&Delivery| match it.source {
-                Source::Delivery(cause) => Some(by_id[&cause]),
+                Source::Delivery(cause) => by_id.get(&cause).copied(),
                 Source::Request(_) => None,
             };
             let all = std::iter::successors(Some(by_id[&it.id]), cause);
             Vec::from_iter(all.map(|it| (it.id, &it.content)))
         };
         let first_cause = |it| causes(it).pop().map(|it| it.0);
-        for admission in deliveries.iter().filter(|it| it.admitted.is_some() && it.id.batch.0 > 2) {
-            let (request, first) = (admission.admitted.unwrap(), first_cause(admission));
+        // A redo may try a request several times, or give it an outcome without running it.
+        let admissions = deliveries.iter().filter(|it| it.id.batch.0 > 2);
+        let admissions = BTreeMap::from_iter(admissions.filter_map(|it| Some((it.admitted?, it))));
+        for (request, (_, outcome)) in told.answers() {
+            let trace = auditor.trace(Subject::Request(request), 10_000).unwrap();
+            let [traced, told_client] =
+                [trace.outcome, Some((&outcome).into())].map(|it| json!(it));
+            assert_eq!(traced, told_client, "{}: {request}", told.name);
+            let admission = admissions.get(&request).filter(|_| !trace.deliveries.is_empty());
+            let Some(&admission) = admission else { continue };
+            let first = first_cause(admission);
             for subject in [Subject::Request(request), Subject::Delivery(admission.id)] {
                 let (trace, name) = (auditor.trace(subject, 10_000).unwrap(), &told.name);
                 assert_eq!(trace.request, Some(request.to_string()), "{name}: {subject:?}");
@@ -197,18 +256,78 @@ fn a_trace_has_its_request_all_its_events_and_timers_and_nothing_pending() {
                 let found = BTreeSet::from_iter(trace.deliveries.iter().map(|it| it.delivery.id));
                 assert_eq!(trace.deliveries.first().map(|it| it.delivery.id), first, "{name}");
                 let has_effects = |it: &&Delivery| !it.events.is_empty() || !it.alarms.is_empty();
-                for it in deliveries.iter().filter(has_effects) {
+                // A cancel is put under its request, but a command has caused it.
+                let is_cancels = |it: &&Delivery| {
+                    matches!(causes(by_id[&it.id]).pop(), Some((_, Content::Cancel(_))))
+                };
+                for it in deliveries.iter().filter(has_effects).filter(|it| !is_cancels(it)) {
                     let is_right = found.contains(&it.id) == (first_cause(it) == first);
                     assert!(is_right, "{name}: {subject:?} has {found:?}: {:?}", causes(it));
                 }
             }
         }
-    }
+    });
+}
+
+#[test]
+fn the_tables_of_a_cut_and_the_state_of_each_purse_agree_wherever_the_history_ends() {
+    Told::all(0..60).for_each(|told| {
+        let longest = told.logs.iter().map(Vec::len).max().unwrap();
+        for end in
+            [5, 9, 14, 22, 35, 60].into_iter().take_while(|it| *it < longest).chain([longest])
+        {
+            let logs = told.logs.iter().map(|it| it[..end.min(it.len())].to_vec()).collect();
+            let (start, folder) = (
+                Told::of(logs, format!("{} up to {end}", told.name)),
+                tempfile::tempdir().unwrap(),
+            );
+            let auditor = start.record.auditor(2);
+            let cut = auditor.tabulate_cut(None, &["balances"], folder.path()).unwrap();
+            let logs = told.logs.iter().zip(cut).map(|(log, end)| log[..end.0 as usize].to_vec());
+            let start = Told::of(logs.collect(), start.name.clone());
+            for row in rows_in(&folder.path().join("balances")) {
+                let purse = ActorId::new("purse", &row["actor_id"]);
+                let state = start.record.auditor(2).state(&purse, None, 99).unwrap();
+                let whole = || {
+                    let account =
+                        state.home.rows.iter().find(|it| it.key.text().contains("cash"))?;
+                    json!(account.value)["owned"].as_u64()
+                };
+                let total = state.totals.as_ref().map_or_else(whole, |it| it.get("cash").copied());
+                assert_eq!(
+                    total.unwrap_or(0).to_string(),
+                    row["amount"],
+                    "{}: {purse}",
+                    start.name
+                );
+            }
+        }
+    });
+}
+
+#[test]
+fn a_split_purse_that_pays_itself_has_the_same_total_after_every_batch() {
+    let pay = |it| {
+        format!(
+            "at {} r{it} run c{} near p0 {{ add -1 }} call p0 {{ add 1 }}\n",
+            40 + 5 * it,
+            it % 4
+        )
+    };
+    let start =
+        "kernels 3\ncell c0\ncell c1\ncell c2\ncell c3\npurse p0 1000\nat 0 split split p0\n";
+    let told = Told::written(&(start.to_owned() + &String::from_iter((0..12).map(pay))));
+    let (auditor, purse) = (told.record.auditor(3), ActorId::new("purse", "p0"));
+    let end = auditor.state(&purse, None, 0).unwrap().home.batch;
+    let states =
+        (3..=end.0.min(60)).map(|it| auditor.state(&purse, Some(BatchIndex(it)), 0).unwrap());
+    let totals = Vec::from_iter(states.filter_map(|it| Some(it.totals?["cash"])));
+    assert!(totals.len() > 20 && totals.iter().all(|it| *it == 1000), "{totals:?}");
 }
 
 #[test]
 fn work_in_flight_is_listed_once_and_only_if_it_was_sent() {
-    let [told] = Vec::from_iter(Told::all(0..0)).try_into().ok().unwrap();
+    let told = Told::crowd();
     let answers = told.answers();
     let has_failed = |path: &str| {
         let is_it = |it: &Request| Json::of(it.argument()).text().contains(&format!("\"{path}\""));

@@ -4,7 +4,7 @@ use std::fs::{self, File};
 use std::path::Path;
 
 use crank_audit::SnapshotCut;
-use crank_kernel::Settings;
+use crank_kernel::{BatchIndex, Settings};
 use parquet::data_type::{ByteArrayType, Int64Type};
 use parquet::file::reader::{FileReader, SerializedFileReader};
 use parquet::file::writer::SerializedFileWriter;
@@ -14,7 +14,23 @@ use serde_json::json;
 
 use crate::cluster::Cluster;
 use crate::network::Weather::Calm;
-use crate::record::Record;
+use crate::record::{Record, tangle};
+
+#[test]
+fn tables_that_fail_midway_leave_nothing_and_can_be_written_again() {
+    let record = Record::of(&tangle(&Settings::new(3), Calm, 1));
+    let (folder, whole, mut broken) = (
+        tempfile::tempdir().unwrap(),
+        record.auditor(1),
+        Record::of(&tangle(&Settings::new(3), Calm, 1)),
+    );
+    broken.borrow_segments(&Record::of(&tangle(&Settings::new(3), Calm, 2)), 1, BatchIndex(100));
+    broken.auditor(1).tabulate(None, folder.path()).unwrap_err();
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 0);
+    whole.tabulate(None, folder.path()).unwrap();
+    whole.tabulate(None, folder.path()).unwrap_err();
+    assert_eq!(fs::read_dir(folder.path()).unwrap().count(), 3);
+}
 
 #[test]
 fn the_row_that_answered_a_forwarded_request_has_its_status_and_its_own_call() {

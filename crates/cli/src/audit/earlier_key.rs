@@ -32,19 +32,21 @@ pub fn admitted(earlier: &Earlier, attempts: &[EarlierAttempt]) -> Result<Option
     // Most attempts are admitted at once or, as repeats are, never. Only a long wait needs the rest of the history.
     let short = attempts.iter().rev().map(|it| (it, 1));
     for (attempt, pages) in short.chain(attempts.first().map(|it| (it, usize::MAX))) {
-        if let Some(request) = search(earlier, attempt.request, pages)? {
+        if let Some(request) = search(earlier, attempt, pages)? {
             return Ok(Some(request));
         }
     }
     Ok(None)
 }
 
-fn search(earlier: &Earlier, attempt: RequestId, pages: usize) -> Result<Option<RequestId>> {
+fn search(earlier: &Earlier, attempt: &EarlierAttempt, pages: usize) -> Result<Option<RequestId>> {
+    let EarlierAttempt { request: attempt, until, .. } = attempt;
     let mut after = attempt.batch.0 - 1;
     for _ in 0..pages {
         let flags = [
             format!("--kernel={}", attempt.kernel),
             format!("--after={after}"),
+            format!("--until={until}"),
             "--limit=10000".into(),
         ];
         let Page { deliveries } = serde_json::from_str(&earlier.json("deliveries", &flags)?)?;

@@ -1,7 +1,6 @@
 //! `crank history keys` and `crank history verify`: what an auditor holds a history to.
 
 use std::fmt::Write;
-use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -15,6 +14,7 @@ use serde_json::json;
 use super::earlier::EarlierVerdict;
 use super::receipts_file::Receipts;
 use super::source::Source;
+use crate::files::write_whole;
 use crate::progress::showing_progress;
 use crate::remote::Remote;
 use crate::report::{CheckFailed, Report};
@@ -91,7 +91,7 @@ impl Keys {
                 None => silent.push(node.id),
             }
         }
-        rewrite(&self.file, &(serde_json::to_string_pretty(&keyring)? + "\n"))
+        write_whole(&self.file, serde_json::to_string_pretty(&keyring)? + "\n")
             .with_context(|| format!("cannot write {}", self.file.display()))?;
         let (keys, new) = (keyring.keys.len(), keyring.keys.len() - before);
         let mut words =
@@ -102,16 +102,6 @@ impl Keys {
         report.result(&json!({"ok": true, "keys": keys, "new": new, "silent": silent}), words);
         Ok(())
     }
-}
-
-/// If this fails, a file that was there is as it was.
-fn rewrite(path: &Path, text: &str) -> std::io::Result<()> {
-    let Ok(path) = path.canonicalize() else { return fs::write(path, text) };
-    let draft = tempfile::NamedTempFile::new_in(path.parent().unwrap_or(&path))?;
-    fs::write(&draft, text)?;
-    draft.as_file().set_permissions(path.metadata()?.permissions())?;
-    draft.as_file().sync_all()?;
-    Ok(draft.into_temp_path().persist(path)?)
 }
 
 impl Verify {

@@ -227,8 +227,9 @@ impl Options {
                 if self.plan || !is_accepted && sent_report(hash).is_ok_and(|it| it.is_some()) {
                     return Ok(());
                 }
-                let mut facts = crank_server::facts_of_recovery(hash, &planned.snapshots.1);
-                facts.extend(planned.snapshots.0.iter().map(|it| crank_server::snapshot_note(it)));
+                let (kept, lost) = &planned.snapshots;
+                let mut facts = crank_server::facts_of_recovery(&old, hash, (kept, lost));
+                facts.extend(kept.iter().map(|it| crank_server::snapshot_note(it)));
                 let times = planned.recovery.report().kernels.iter().map(|it| it.time.0);
                 facts.extend(tokens.facts(times.fold(members.now_ms(), u64::max)));
                 facts.push(crank_server::fact_of_dead(&old, dead, members.now_ms()));

@@ -63,10 +63,10 @@ impl<'a> OldCluster<'a> {
         };
 
         eprintln!("The old program is running on copies, without clients.");
-        let nodes = wait(job.timeout, self.watchdog, || self.serving()).context(
-            "the old cluster does not serve; start it as usual, mend what `crank status` shows, \
-             stop it, and upgrade again",
-        )?;
+        let nodes = wait(job.timeout, self.watchdog, || self.serving()).map_err(|why| {
+            let advice = advice(&why.to_string(), job.check);
+            why.context(advice)
+        })?;
         loop {
             let mut kernels = self.cut(&nodes, job.timeout)?;
             if let Some(old_store) = &old_store {
@@ -186,6 +186,20 @@ impl<'a> OldCluster<'a> {
     }
 }
 
+/// What to do if the old program does not serve on the copies. It takes a folder that is older than another for an old disk.
+fn advice(why: &str, is_rehearsal: bool) -> &'static str {
+    match is_rehearsal && why.contains("was committed, but the furthest log ends") {
+        true => {
+            "these folders are not of one instant, as snapshots of a busy cluster seldom are; while \
+             the cluster serves, rehearse on an export: `crank upgrade --check EXPORT NEW`"
+        }
+        false => {
+            "the old cluster does not serve; start it as usual, mend what `crank status` shows, \
+             stop it, and upgrade again"
+        }
+    }
+}
+
 /// What a kernel still lacks. A halted replica is no obstacle, and is as good as the others afterwards.
 fn unsettled(Kernel { id, leader, replicas, joining, leaving, .. }: &Kernel) -> Option<String> {
     let is_awaited = |state| match state {
@@ -224,4 +238,11 @@ fn warn_of_old_secrets(kernels: &[Begun]) {
              let its tasks end, build the app with this `crank`, and deploy it once the new cluster serves"
         );
     }
+}
+
+#[test]
+fn a_rehearsal_on_folders_of_several_instants_is_told_so() {
+    let why = "kernel 2 on node 1 is catching up: shut: batch 557 was committed, but the furthest log ends at 543";
+    assert!(advice(why, true).contains("not of one instant"));
+    assert!(advice(why, false).contains("crank status"));
 }

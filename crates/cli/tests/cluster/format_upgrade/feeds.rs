@@ -118,6 +118,9 @@ fn an_earlier_close_is_checked_against_its_own_history_and_against_the_upgraded_
     };
     let ways = [&[][..], &["--history", &history]];
     ways.iter().for_each(|way| assert_eq!(passes(&mut check(way))["ok"], true));
+    let first = crank(&new, &["snapshots"])["snapshots"][0]["id"].as_str().unwrap().to_owned();
+    let again = ["snapshot", &path(&new, "again"), "--id", &first];
+    fails(new.crank().args(again), "is from before an upgrade");
     for file in ["balances/0000.parquet", "balances/0001.parquet"] {
         fs::copy(format!("{tuesday}/{file}"), format!("{monday}/{file}")).unwrap();
     }

@@ -143,6 +143,24 @@ fn forge_seam(export: &Path) {
         .unwrap();
 }
 
+/// Takes kernel 0's oldest events and answers out of an export, and mends its checksums.
+fn forge_old_index(export: &Path) {
+    let index_file = export.join("index.json");
+    let mut index: Value = envelope::unwrap_json(&fs::read(&index_file).unwrap()).unwrap();
+    let files = index["kernels"][0]["files"].as_object_mut().unwrap().iter_mut();
+    let segments = files.filter(|(name, _)| name.starts_with("history/")).map(|(name, hash)| {
+        let path = export.join("kernels/0").join(name);
+        (Segment::decode(KernelId(0), &fs::read(&path).unwrap()).unwrap(), path, hash)
+    });
+    let has_runs = |it: &Segment| it.earlier().is_ok_and(|it| !it.index.is_empty());
+    let (segment, path, hash) = { segments }.find(|it| has_runs(&it.0)).unwrap();
+    let file = segment.with_index(Default::default()).encode();
+    *hash = Hash::of(&file).to_string().into();
+    fs::write(path, file)
+        .and_then(|()| fs::write(index_file, envelope::wrap_json(&index)))
+        .unwrap();
+}
+
 #[test]
 fn a_cluster_that_was_killed_under_load_keeps_every_answer_and_its_history() {
     let mut old = old_setup("tidewater", 3, 3).start().unwrap();
@@ -212,6 +230,12 @@ fn a_cluster_that_was_killed_under_load_keeps_every_answer_and_its_history() {
     fs::write(&file, forged.to_string()).unwrap();
     let mut verify = with_old(&new, &["history", "verify"]);
     fails(verify.arg(&export).arg("--receipts").arg(file), "ended otherwise");
+
+    let keys = new.folder().join("later-keys.json");
+    crank(&new, &["history", "keys", keys.to_str().unwrap()]);
+    forge_old_index(&export);
+    let mut verify = with_old(&new, &["history", "verify"]);
+    fails(verify.arg(&export).arg("--keys").arg(keys), "from before the upgrade were changed");
 }
 
 #[test]

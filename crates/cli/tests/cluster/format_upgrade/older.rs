@@ -52,9 +52,13 @@ fn a_task_of_format_5_ends_after_three_upgrades_and_the_whole_history_replays() 
     let script = json!([{"Add": 30}, {"Call": [paused, [{"Add": 7}, "Count"]]}, "Count"]);
     let waiting = perform(&caller, script).key("waiting");
     oldest.send(&waiting.clone().until_saved()).unwrap();
+    let other = oldest.id_on(0, "puppet", "q").unwrap();
+    let count = |key| perform(&other, json!([{"Add": 1}, "Count"])).key(key);
+    let mut answers = vec![("of-5", oldest.result::<Value>(&count("of-5")).unwrap())];
     oldest.close().unwrap();
 
     let mut older = upgrade_to(6, &oldest);
+    answers.push(("of-6", older.result(&count("of-6")).unwrap()));
     older.close().unwrap();
     let mut old = upgrade_to(7, &older);
     old.close().unwrap();
@@ -66,10 +70,15 @@ fn a_task_of_format_5_ends_after_three_upgrades_and_the_whole_history_replays() 
 
     let [export, programs] = ["export", "installed"].map(|name| new.folder().join(name));
     crank(&new, &["history", "export", export.to_str().unwrap()]);
+    let old = install_old_programs(&programs);
+    for (key, answer) in answers {
+        let mut trace = Command::new(NEW);
+        new.enclose(&mut trace).args(["trace", "--json", "--old"]).args([&old, &export]);
+        let trace = passes(trace.args(["--actor", &format!("puppet/{other}"), "--key", key]));
+        assert_eq!(trace["outcome"]["result"], answer, "{trace}");
+    }
     let mut replay = Command::new(NEW);
-    new.enclose(&mut replay)
-        .args(["replay", "--json", "--old"])
-        .arg(install_old_programs(&programs));
+    new.enclose(&mut replay).args(["replay", "--json", "--old"]).arg(old);
     let replayed = passes(replay.arg(export));
     assert!(replayed["kernels"].as_array().unwrap().iter().all(|it| it["from"] == 0), "{replayed}");
 }

@@ -19,11 +19,9 @@ use super::directives::Answered;
 use super::error::ApiError;
 use super::route::{Route, list_of, number, object, text};
 use super::{ApiState, Author, Shared};
-use crate::restoring::is_restored;
-use crate::snapshot_notes::{NOTES, NOTES_BYTES_MAX, decode, note};
-
-/// The note with the imbalance of the last close. It outlasts that snapshot's own.
-const IMBALANCE: &str = "imbalance";
+use crate::snapshot_notes::{
+    NOTES, NOTES_BYTES_MAX, decode, last_imbalance, note, note_of_imbalance,
+};
 
 type Named = Result<Path<String>, PathRejection>;
 
@@ -83,11 +81,8 @@ async fn take(State(api): Shared, by: Author, body: Body) -> Answered {
         return Err(Problem::new(Code::Conflict, detail).into());
     }
 
-    let imbalance = map.note(IMBALANCE).and_then(|note| postcard::from_bytes(note).ok());
-    // No export says how the books stood at the last close.
-    let imbalance = imbalance.or((!is_restored(&map)).then(Default::default));
     let terms = Terms {
-        imbalance,
+        imbalance: last_imbalance(&map),
         accepts_difference: accept_difference,
         accepts_messages: accept_messages,
     };
@@ -96,8 +91,7 @@ async fn take(State(api): Shared, by: Author, body: Body) -> Answered {
     snapshot.id = snapshot.id_start() + &tag;
     let mut facts = vec![note(&snapshot)];
     if let Some(imbalance) = cut.imbalance.filter(|it| close && Some(*it) != terms.imbalance) {
-        let note = postcard::to_allocvec(&imbalance).expect("it encodes");
-        facts.push(Fact::Note(IMBALANCE.into(), Some(note.into())));
+        facts.push(note_of_imbalance(Some(imbalance)));
     }
     let unless_there =
         |map: &Map| Ok(if first(map).is_none() { facts.clone() } else { Vec::new() });
