@@ -3,6 +3,7 @@
 pub mod encoding;
 pub mod format_7;
 pub mod index;
+pub mod lazy_index;
 pub mod lookup;
 pub mod name;
 

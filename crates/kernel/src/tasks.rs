@@ -7,12 +7,11 @@ pub mod conditions;
 pub mod crank_undos;
 pub mod effects;
 pub mod format_6;
-mod holders;
 pub mod isolation;
 pub mod joint_undo;
+pub mod list_key;
 pub mod live;
 pub mod lives;
-mod residents;
 pub mod step;
 pub mod task;
 pub mod turnover;
@@ -36,12 +35,12 @@ use crate::api::origin::{Account, Origin};
 use crate::checkpoint::table::HashedTable;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::messages::message::{Body, Handle, Message, Waiter};
-use crate::tasks::holders::Holders;
+use crate::collections::lazy_index::LazyIndex;
 use crate::tasks::isolation::WriteCounters;
 use crate::tasks::lives::{CrankLife, Lives, Making};
-use crate::tasks::residents::Residents;
-use crate::tasks::task::{Phase, Task};
-use crate::{Fault, Hash};
+use crate::tasks::list_key::ListKey;
+use crate::tasks::task::{Phase, Task, open_start};
+use crate::{Fault, Hash, Time};
 
 /// A few dozen tasks.
 const UNCOUNTED_BYTES: u64 = 64 << 10;
@@ -63,10 +62,10 @@ pub(crate) struct Tasks {
     usage: OnceCell<Box<Usage>>,
     /// Derived. By vat, those that [wait for an escrow](Task::awaits_escrow).
     undecided: BTreeMap<VatId, u64>,
-    /// Derived, when it is needed.
-    holders: Holders,
-    /// Likewise.
-    residents: Residents,
+    /// Derived, when they are needed.
+    by_handle: LazyIndex<(Handle, InVat<TaskId>)>,
+    by_actor: LazyIndex<(ActorName, TaskId)>,
+    by_age: LazyIndex<ListKey>,
 }
 
 impl Tasks {
@@ -87,9 +86,10 @@ impl Tasks {
             saved_bytes: bytes,
             usage,
             undecided,
-            holders: Holders::default(),
+            by_handle: LazyIndex::default(),
+by_actor: LazyIndex::default(),
+by_age: LazyIndex::default(),
             lives: Lives::restore(saved)?,
-            residents: Residents::default(),
         })
     }
 
@@ -101,8 +101,7 @@ impl Tasks {
         count(&mut self.counts, &task, 1);
         count_undecided(&mut self.undecided, &task, 1);
         self.weigh(task.origin, task.weight().cast_signed());
-        self.holders.note(&task, true);
-        self.residents.note(&task, true);
+        self.note(&task, true);
         self.table.add(&task.name(), task);
     }
 
@@ -115,14 +114,45 @@ impl Tasks {
         count(&mut self.counts, &task, -1);
         count_undecided(&mut self.undecided, &task, -1);
         self.weigh(task.origin, -task.weight().cast_signed());
-        self.holders.note(&task, false);
-        self.residents.note(&task, false);
+        self.note(&task, false);
         Some(task)
+    }
+
+    #[inline(always)]
+    fn note(&mut self, task: &Task, has_entered: bool) {
+        self.by_handle.note(has_entered, || handle_key(task));
+        self.by_actor.note(has_entered, || actor_key(task));
+        self.by_age.note(has_entered, || list_keys(task));
     }
 
     /// The task that is to answer a call, if it is on this kernel.
     pub fn holder_of(&self, handle: Handle) -> Option<InVat<TaskId>> {
-        self.holders.find(handle, self.table.values().map(|task| &**task))
+        self.holders_of(handle.key()..=handle.key()).next()
+    }
+
+    pub fn holders_of(&self, handles: RangeInclusive<Handle>) -> impl Iterator<Item = InVat<TaskId>> {
+        let keys = self.by_handle.get(self.table.values().map(|it| handle_key(it)));
+        let rest = keys.range((*handles.start(), InVat(TaskId(0), VatId(0)))..);
+        rest.take_while(move |it| handles.contains(&it.0)).map(|it| it.1)
+    }
+
+    /// The tasks of one actor, oldest first.
+    pub fn at(&self, actor: &ActorName) -> impl Iterator<Item = InVat<TaskId>> {
+        let keys = self.by_actor.get(self.table.values().map(|it| actor_key(it)));
+        let its = (actor.clone(), TaskId(0))..=(actor.clone(), TaskId(u64::MAX));
+        keys.range(its).map(|(actor, id)| InVat(*id, actor.vat()))
+    }
+
+    /// Those of them whose handlers wait.
+    fn handlers_at(&self, actor: &ActorName) -> Vec<TaskId> {
+        let waits = |id: &_| self.get(id).is_some_and(|it| matches!(it.phase, Phase::Waiting { .. }));
+        self.at(actor).filter(waits).map(|it| it.0).collect()
+    }
+
+    /// [One of the lists](ListKey::list).
+    pub fn listed(&self, principal: Option<&str>, from: (Time, u64)) -> impl Iterator<Item = &Task> {
+        let keys = self.by_age.get(self.table.values().map(|it| list_keys(it)));
+        ListKey::list(keys, principal, from).filter_map(|it| self.get(&InVat(TaskId(it.number), it.vat))).map(|it| &**it)
     }
 
     pub fn write_counters(&self) -> &WriteCounters {
@@ -146,7 +176,7 @@ impl Tasks {
     pub fn commit_life(&mut self, actor: &ActorName, crank: &CrankLife) {
         self.lives.commit(actor, crank);
         if crank.has_destroyed() || crank.making() == Some(Making::ByConstructor) {
-            for id in self.residents.at(actor, self.table.values().map(|task| &**task)) {
+            for id in self.handlers_at(actor) {
                 if crank.has_destroyed() || self.lives.turnover().is_from_before(id.0) {
                     let mut task = self.remove(&InVat(id, actor.vat())).expect("just listed");
                     Arc::make_mut(&mut task).isolation.outlive();
@@ -157,8 +187,8 @@ impl Tasks {
     }
 
     /// The first and the last of the handlers that wait at an actor, and are not a predecessor's.
-    pub fn present_handlers(&mut self, actor: &ActorName) -> Option<(TaskId, TaskId)> {
-        let all = self.residents.at(actor, self.table.values().map(|task| &**task));
+    pub fn present_handlers(&self, actor: &ActorName) -> Option<(TaskId, TaskId)> {
+        let all = self.handlers_at(actor);
         let first =
             all.iter().rev().take_while(|id| !self.is_outlived(InVat(**id, actor.vat()))).last();
         Some((*first?, *all.last()?))
@@ -166,7 +196,7 @@ impl Tasks {
 
     /// Lets those go on with their actor, whose `destroy` has been undone.
     pub fn revive_handlers(&mut self, actor: &ActorName, ids: RangeInclusive<TaskId>) {
-        for id in self.residents.at(actor, self.table.values().map(|task| &**task)) {
+        for id in self.handlers_at(actor) {
             if ids.contains(&id) && self.is_outlived(InVat(id, actor.vat())) {
                 let mut task = self.remove(&InVat(id, actor.vat())).expect("it was just listed");
                 Arc::make_mut(&mut task).isolation.revive();
@@ -248,6 +278,24 @@ impl Tasks {
     }
 }
 
+fn handle_key(task: &Task) -> Option<(Handle, InVat<TaskId>)> {
+    Some((task.handle?.key(), task.name()))
+}
+
+/// Damage is reported by the task's next crank.
+fn actor_key(task: &Task) -> Option<(ActorName, TaskId)> {
+    let actor = match &task.phase {
+        Phase::Waiting { actor, .. } => actor.clone(),
+        _ => ActorName::new(task.start.lane.to, open_start(&task.start).ok()?.envelope.to),
+    };
+    Some((actor, task.id))
+}
+
+fn list_keys(task: &Task) -> impl Iterator<Item = ListKey> {
+    let start = open_start(&task.start).into_iter();
+    start.flat_map(|it| ListKey::all_of(it.caller, task.began, (task.start.lane.to, task.id.0)))
+}
+
 fn watched_by(task: &Task) -> Option<&ActorName> {
     match &task.phase {
         Phase::Waiting { actor, .. } if task.isolation.is_watching() => Some(actor),
@@ -299,9 +347,10 @@ impl Part for Tasks {
             saved_bytes: _,
             usage: _,
             undecided,
-            holders: _,
+            by_handle: _,
+            by_actor: _,
+            by_age: _,
             lives,
-            residents: _,
         } = self;
         table.list(listing);
         write_counters.list(listing);

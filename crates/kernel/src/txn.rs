@@ -39,6 +39,7 @@ pub mod underlay;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::mem;
+use std::ops::RangeInclusive;
 
 use crank_abi::VatId;
 
@@ -57,7 +58,10 @@ use crate::api::slots::Slots;
 use crate::checkpoint::changes::Register;
 use crate::checkpoint::table::HashedTable;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::messages::message::{Handle, Lane, Waiter};
+use crate::collections::lazy_index::LazyIndex;
+use crate::messages::message::{Handle, Lane, Manner, Message, Waiter};
+use crate::tasks::list_key::ListKey;
+use crate::tasks::task::open_start;
 use crate::messages::txn::{AttemptId, LogicalTime, Placing, TxnId};
 use crate::streams::stream::Streams;
 use crate::{BatchIndex, Fault, KernelId, KeyDigest, Time};
@@ -77,6 +81,10 @@ pub(crate) struct Transactions {
     pub decisions: Decisions,
     pub doubts: Doubts,
     index: Index,
+    /// Derived, when they are needed. The first has all but the roots that wait with nothing held, of which there may be millions.
+    active: LazyIndex<TxnId>,
+    by_call: LazyIndex<(Handle, TxnId)>,
+    by_age: LazyIndex<ListKey>,
     /// The locks whose next claimant may be due, since the last crank.
     freed: Vec<Lock>,
 }
@@ -132,6 +140,9 @@ impl Transactions {
             decisions: Decisions::of(streams)?,
             doubts: Doubts::default(),
             index: Index { awaited: Awaited::new(slots.kernels), ..Index::default() },
+            active: LazyIndex::default(),
+by_call: LazyIndex::default(),
+by_age: LazyIndex::default(),
             freed: Vec::new(),
         };
         for record in all.records.values() {
@@ -188,11 +199,30 @@ impl Transactions {
         self.records.values().map(|record| &**record)
     }
 
+    /// All but the roots that wait with nothing held, in the order of their names.
+    pub fn active(&self) -> impl Iterator<Item = &Record> {
+        self.active.get(self.unordered().map(active_key)).iter().filter_map(|txn| self.get(*txn))
+    }
+
+    /// The messages of the roots that are to answer these calls.
+    pub fn calls_with(&self, handles: RangeInclusive<Handle>) -> impl Iterator<Item = &Message> {
+        let rest = self.by_call.get(self.unordered().map(call_key)).range((*handles.start(), TxnId::default())..);
+        let roots = rest.take_while(move |it| handles.contains(&it.0));
+        roots.filter_map(|it| Some(&self.get(it.1)?.root.as_ref()?.message))
+    }
+
+    /// [One of the lists](ListKey::list).
+    pub fn listed(&self, principal: Option<&str>, from: (Time, u64)) -> impl Iterator<Item = &Record> {
+        let keys = self.by_age.get(self.unordered().map(list_keys));
+        ListKey::list(keys, principal, from).filter_map(|it| self.get(TxnId { vat: it.vat, number: it.number }))
+    }
+
     /// Takes a record out. It keeps its locks, and no longer waits.
     pub fn take(&mut self, txn: TxnId) -> Option<Box<Record>> {
         let record = self.records.remove(&txn)?;
         self.index.remove(&record, &mut self.locks);
         self.doubts.remove(&record);
+        self.note(&record, false);
         if let Wait::Lock { lock, .. } = record.wait {
             self.freed.push(lock);
         }
@@ -202,7 +232,15 @@ impl Transactions {
     pub fn put(&mut self, record: Box<Record>) {
         self.index.add(&record, &mut self.locks);
         self.doubts.add(&record);
+        self.note(&record, true);
         self.records.add(&record.id(), record);
+    }
+
+    #[inline(always)]
+    fn note(&mut self, record: &Record, has_entered: bool) {
+        self.active.note(has_entered, || active_key(record));
+        self.by_call.note(has_entered, || call_key(record));
+        self.by_age.note(has_entered, || list_keys(record));
     }
 
     pub fn release_locks(&mut self, record: &mut Record) {
@@ -355,6 +393,22 @@ impl Transactions {
     }
 }
 
+fn active_key(record: &Record) -> Option<TxnId> {
+    (!matches!(record.wait, Wait::Wake)).then(|| record.id())
+}
+
+/// Damage is reported by the record's next run.
+fn call_key(record: &Record) -> Option<(Handle, TxnId)> {
+    let start = open_start(&record.root.as_ref()?.message).ok()?;
+    if let Manner::Call(handle) = start.manner { Some((handle, record.id())) } else { None }
+}
+
+fn list_keys(record: &Record) -> impl Iterator<Item = ListKey> {
+    let (TxnId { vat, number }, began) = (record.id(), record.terms.began.time());
+    let first = record.listed_handler().ok().flatten().into_iter();
+    first.flat_map(move |(caller, _)| ListKey::all_of(caller, began, (vat, number)))
+}
+
 impl Index {
     fn checks_of(&mut self, record: &Record) -> &mut BTreeSet<(Time, TxnId)> {
         if matches!(record.wait, Wait::Wake) { &mut self.deadlines } else { &mut self.checks }
@@ -464,6 +518,9 @@ impl Part for Transactions {
             decisions,
             doubts,
             index,
+            active: _,
+by_call: _,
+by_age: _,
             freed,
         } = self;
         records.list(listing);

@@ -121,7 +121,7 @@ impl State {
     }
 
     /// Shows each message that waits here, and each that was sent and not acknowledged, with its kernel and number.
-    pub(crate) fn visit_messages(
+    fn visit_messages(
         &self,
         visit: &mut impl FnMut(&Message, Option<(KernelId, u64)>) -> Result<(), Fault>,
     ) -> Result<(), Fault> {

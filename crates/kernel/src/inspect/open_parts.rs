@@ -45,7 +45,7 @@ impl Subject {
 impl State {
     /// The roots of the parts here that have voted, and would change a subject. Any other transaction is certainly undecided.
     pub fn roots_of(&self, subject: &Subject) -> BTreeSet<KernelId> {
-        let voters = self.txns.unordered().filter(|it| matches!(it.wait, Wait::Decision));
+        let voters = self.txns.active().filter(|it| matches!(it.wait, Wait::Decision));
         let voters = voters.filter(|it| subject.is_changed_by(it, self));
         voters.map(|it| self.mail.slots.owner(it.id().vat)).collect()
     }

@@ -77,7 +77,6 @@ pub struct WaitingTask {
 }
 
 impl State {
-    /// Tasks are not kept by actor, so this passes over all of the kernel's.
     pub fn portray(&self, actor: &ActorId, framing: &Framing) -> Result<Portrait, Objection> {
         let (address, most) = (actor.address(), usize::from(framing.most));
         require(actor.id.len() <= NAME_BYTES_MAX, Code::TooLarge, "no actor has so long an id")?;
@@ -86,19 +85,15 @@ impl State {
         let (name, vat) = (ActorName::new(vat, address), self.apps.name_vat(vat, Some(address)));
         self.own(&vat)?;
 
-        let mut tasks = Vec::new();
-        for task in self.tasks.values().filter(|task| task.start.lane.to == vat.id) {
-            tasks.extend((open_start(&task.start)?.envelope.to == address).then_some(task));
-        }
-        tasks.sort_by_key(|task| task.id);
+        let tasks = self.tasks.at(&name).take(most).filter_map(|id| self.tasks.get(&id));
         let timers = self.actors.timers(&name).take(most).map(|timer| self.timer(&name, &timer));
         Ok(Portrait {
             vat,
             branches: self.escrow_status(address)?.map_or(0, |status| status.branches()),
             root: self.actors.root(&name)?.map(shaped),
             maps: self.pages(&actor.actor_type, &name, framing)?,
-            tasks: tasks.iter().take(most).map(|task| waiting(task)).collect::<Result<_, _>>()?,
-            task_count: tasks.len() as u64,
+            tasks: tasks.map(|task| waiting(task)).collect::<Result<_, _>>()?,
+            task_count: self.tasks.at(&name).count() as u64,
             timers: timers.collect::<Result<_, _>>()?,
         })
     }

@@ -7,9 +7,9 @@ use std::collections::BTreeSet;
 use crank_abi::{CallId, Caller, Envelope, VatId};
 use serde::{Deserialize, Serialize};
 
+use crate::api::id::{InVat, TaskId};
 use crate::crank::transfers::transaction::transaction_of;
 use crate::messages::message::{Body, Handle, Manner, Start, Waiter};
-use crate::messages::txn::{Calls, Deadline, TxnMessage};
 use crate::state::State;
 use crate::tasks::task::{OpenCall, Purpose, Task, Wait, open_start};
 use crate::txn::record::{Record, Wait as TxnWait};
@@ -116,55 +116,34 @@ impl State {
         filter: &TaskFilter,
         fuel: &mut u64,
     ) -> Result<Vec<ListedTask>, Fault> {
-        let (all, mut tasks) = (self.tasks.values().inspect(|_| *fuel += LOOK_FUEL), Vec::new());
-        for task in all.filter(|task| (task.began, task.id.0) >= filter.from) {
-            let is_wanted = match &filter.principal {
-                Some(principal) => open_start(&task.start)?.caller == Caller::Client(principal),
-                None => true,
-            };
-            tasks.extend(is_wanted.then_some(task));
+        let (principal, most) = (filter.principal.as_deref(), usize::from(filter.most));
+        let is_wanted = |caller| principal.is_none_or(|it| caller == Caller::Client(it));
+        let (mut listed, mut transactions) = (Vec::new(), Vec::new());
+        for task in self.tasks.listed(principal, filter.from) {
+            if listed.len() == most {
+                break;
+            }
+            *fuel += LOOK_FUEL;
+            if is_wanted(open_start(&task.start)?.caller) {
+                listed.push(self.list_task(task)?);
+            }
         }
-        tasks.sort_unstable_by_key(|task| (task.began, task.id));
-        let tasks = tasks.into_iter().take(filter.most.into()).map(|task| self.list_task(task));
-        let mut listed = tasks.collect::<Result<Vec<_>, _>>()?;
-        for record in self.txns.unordered().inspect(|_| *fuel += LOOK_FUEL) {
-            let own = self.list_transaction(record, filter.principal.as_deref())?;
-            listed.extend(own.filter(|it| (it.began, it.name.1) >= filter.from));
+        for record in self.txns.listed(principal, filter.from) {
+            if transactions.len() == most {
+                break;
+            }
+            *fuel += LOOK_FUEL;
+            let first = record.listed_handler()?.filter(|it| is_wanted(it.0));
+            transactions.extend(first.map(|it| self.list_transaction(record, it.1)));
         }
+        listed.append(&mut transactions);
         listed.sort_unstable_by_key(|it| (it.began, it.name.1, it.name.0));
         listed.truncate(filter.most.into());
         Ok(listed)
     }
 
-    /// A root goes by the handler that has begun it, and any other part by the first that was called there.
-    fn list_transaction(
-        &self,
-        record: &Record,
-        principal: Option<&str>,
-    ) -> Result<Option<ListedTask>, Fault> {
+    fn list_transaction(&self, record: &Record, envelope: Envelope<'_>) -> ListedTask {
         let root = record.root.as_ref();
-        let Some(first) = root.map(|it| &it.message).or(record.tape.first_arrival()) else {
-            return Ok(None);
-        };
-        let (caller, envelope) = match first.open()?.body {
-            // The workflow that has asked for it is listed with those funds.
-            Body::Start(start) if start.is_escrows() && awaited_funds(record).is_some() => {
-                return Ok(None);
-            }
-            Body::Start(start) => (start.caller, start.envelope),
-            Body::Txn(_, bytes) => {
-                let Some(TxnMessage::Calls(Calls { calls, .. })) = TxnMessage::read(bytes) else {
-                    return Ok(None);
-                };
-                let Some(call) = calls.first() else { return Ok(None) };
-                (call.caller, call.envelope)
-            }
-            // A workflow's crank waits for a lock, and its task is listed.
-            _ => return Ok(None),
-        };
-        if principal.is_some_and(|it| caller != Caller::Client(it)) {
-            return Ok(None);
-        }
         let deadline = record.deadline.as_deref();
         let awaited = match &record.wait {
             TxnWait::Wake => awaited_funds(record).map_or(Awaited::Callee, |it| it.0),
@@ -181,7 +160,7 @@ impl State {
             }
         };
         let began = record.terms.began.time();
-        Ok(Some(ListedTask {
+        ListedTask {
             name: (record.id().vat, record.id().number),
             handler: handler(envelope),
             request: root.and_then(|it| self.request_of(it.handle)),
@@ -191,7 +170,7 @@ impl State {
             is_cancelling: false,
             waits: vec![(awaited, deadline.map(|it| it.at))],
             wait_count: 1,
-        }))
+        }
     }
 
     fn list_task(&self, task: &Task) -> Result<ListedTask, Fault> {
@@ -250,14 +229,21 @@ impl State {
         let outside = |call| Callee { call, handler: None, stage: CallStage::Outside };
         let mut found =
             Vec::from_iter(self.fetches.handles()?.into_iter().filter_map(wanted).map(outside));
-        for task in self.tasks.values() {
-            *fuel += LOOK_FUEL;
-            if let Some(call) = task.handle.and_then(wanted) {
+        let mut messages = Vec::new();
+        for &call @ ((vat, task), id) in calls {
+            let handles = Handle::all_of(InVat(TaskId(task), vat), id);
+            for task in self.tasks.holders_of(handles.clone()).filter_map(|it| self.tasks.get(&it)) {
+                *fuel += LOOK_FUEL;
                 let handler = Some(handler(open_start(&task.start)?.envelope));
                 found.push(Callee { call, handler, stage: CallStage::Running });
             }
+            messages.extend(self.mail.calls_with(handles.clone()).chain(self.txns.calls_with(handles)).cloned());
         }
-        self.visit_messages(&mut |message, _| {
+        messages.extend(self.mail.aside_messages().cloned());
+        for stream in self.mail.streams.positions() {
+            messages.extend(self.mail.streams.unacknowledged_messages(stream.peer)?.into_iter().map(|it| it.1));
+        }
+        for message in messages {
             *fuel += LOOK_FUEL;
             if let Body::Start(Start { manner: Manner::Call(handle), envelope, .. }) =
                 message.open()?.body
@@ -270,17 +256,15 @@ impl State {
                 };
                 found.push(Callee { call, handler: Some(handler(envelope)), stage });
             }
-            Ok(())
-        })?;
+        }
         Ok(found)
     }
 }
 
 /// What a transaction stands in line for, if anything, and until when.
 fn awaited_funds(record: &Record) -> Option<(Awaited, Option<Time>)> {
-    let Deadline { party, lacks, at, .. } = record.deadline.as_deref()?;
-    let funds = Awaited::Funds(party.clone(), lacks.clone()?);
-    matches!(record.wait, TxnWait::Wake).then_some((funds, Some(*at)))
+    let (party, asset, until) = record.awaited_funds()?;
+    Some((Awaited::Funds(party.clone(), asset.into()), Some(until)))
 }
 
 fn handler(Envelope { to, method, .. }: Envelope<'_>) -> (ActorId, String) {

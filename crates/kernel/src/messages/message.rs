@@ -3,11 +3,13 @@
 //! A message is encoded once, by the crank that sends it. From then on queues, packets and
 //! checkpoints share or copy those bytes, and only the crank that delivers it reads them.
 
+use std::ops::RangeInclusive;
+
 use crank_abi::{CallId, Caller, Cause, Envelope, Failure, TimerId, VatId, home_id};
 use serde::{Deserialize, Serialize};
 
 use crate::admission::keys::Claim;
-use crate::api::id::{ModuleTag, TaskId};
+use crate::api::id::{ModuleTag, InVat, TaskId};
 use crate::api::origin::{Account, Origin};
 use crate::api::slots::Slots;
 use crate::checkpoint::stored::Stored;
@@ -208,6 +210,12 @@ pub(crate) struct Handle {
 }
 
 impl Handle {
+    /// All that one call of a task may have.
+    pub fn all_of(InVat(task, vat): InVat<TaskId>, id: CallId) -> RangeInclusive<Self> {
+        let with = |stamp| Self { vat, waiter: Waiter::Task(task, CallName { id, stamp: Stamp(stamp) }) };
+        with([0; 4])..=with([u8::MAX; 4])
+    }
+
     /// What it is looked up by. A request's id does not name its vat.
     pub fn key(self) -> Self {
         if let Waiter::Client(_) = self.waiter { Self { vat: VatId(0), ..self } } else { self }

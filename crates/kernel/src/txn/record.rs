@@ -1,6 +1,6 @@
 //! All that one kernel knows of one open transaction.
 
-use crank_abi::{Failure, VatId};
+use crank_abi::{Caller, Envelope, Failure, VatId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
@@ -9,15 +9,15 @@ use crate::api::slots::Slots;
 use crate::checkpoint::stored::Stored;
 use crate::collections::format_7;
 use crate::collections::prefetch::prefetch;
-use crate::messages::message::{Handle, Lane, Message, Waiter};
 use crate::messages::names::Names;
-use crate::messages::txn::{Deadline, LogicalTime, Need, Terms, TxnId};
+use crate::messages::message::{Body, Handle, Lane, Message, Waiter};
+use crate::messages::txn::{Deadline, LogicalTime, Need, Terms, TxnId, TxnMessage};
 use crate::txn::extensions::Extensions;
 use crate::txn::holds::Holds;
 use crate::txn::locks::{Age, Claimant, Lock, Mode};
 use crate::txn::prepared::Prepared;
 use crate::txn::tape::Tape;
-use crate::{BatchIndex, DeliveryId, Fault, KernelId, KeyDigest, Time};
+use crate::{ActorId, BatchIndex, DeliveryId, Fault, KernelId, KeyDigest, Time};
 
 pub(crate) type Kernels = SmallVec<[KernelId; 2]>;
 
@@ -228,6 +228,26 @@ impl Record {
 
     pub fn age(&self) -> Age {
         Age { began: self.terms.began, txn: self.id() }
+    }
+
+    /// A root goes by the handler that has begun it, and any other part by the first that was called there. 
+    /// It has none if a workflow is listed in its place: with a crank that waits, or with the funds that it waits for.
+    pub fn listed_handler(&self) -> Result<Option<(Caller<'_>, Envelope<'_>)>, Fault> {
+        let first = self.root.as_ref().map(|it| &it.message).or(self.tape.first_arrival());
+        Ok(match first.map(Message::open).transpose()?.map(|it| it.body) {
+            Some(Body::Start(start)) if start.is_escrows() && self.awaited_funds().is_some() => None,
+            Some(Body::Start(start)) => Some((start.caller, start.envelope)),
+            Some(Body::Txn(_, bytes)) if let Some(TxnMessage::Calls(it)) = TxnMessage::read(bytes) => {
+                it.calls.first().map(|call| (call.caller, call.envelope))
+            }
+            _ => None,
+        })
+    }
+
+    /// If it stands in line: at which party, for which asset, and until when.
+    pub fn awaited_funds(&self) -> Option<(&ActorId, &str, Time)> {
+        let Deadline { party, lacks, at, .. } = self.deadline.as_deref()?;
+        matches!(self.wait, Wait::Wake).then_some((party, lacks.as_deref()?, *at))
     }
 
     /// When it is to run again, even if nothing else has happened.

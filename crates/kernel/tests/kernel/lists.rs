@@ -91,3 +91,42 @@ fn log_lines_are_kept_even_from_a_crank_that_fails() {
     assert_eq!(lines(BatchIndex(0), Some("a")), ["a"]);
     assert_eq!(lines(first, None), ["b"]);
 }
+
+#[test]
+fn a_page_of_tasks_and_its_callees_cost_the_same_beside_any_backlog() {
+    let [few, many] = [100, 2000].map(|count| {
+        let mut cluster = Cluster::new(1, &["probe", "mill"], Calm, 0);
+        for firm in ["firm/payer", "firm/payee"] {
+            cluster.call(firm, "fund", &("other", 1)).bytes();
+        }
+        cluster.pull("puppet/paused", crank_kernel::Command::Pause);
+        let deal = ("payer", "payee", cluster.time.0 + 3_600_000);
+        for nth in 0..count {
+            cluster.begin(&format!("p{nth}"), &[Call("paused".into(), vec![Add(1)])]);
+            cluster.start("firm/deal", "settle", &deal);
+            cluster.step();
+        }
+        cluster.drain();
+        let (kernel, mut fuel) = (&cluster.members[0].kernel, 0);
+        let (mut from, mut calls, mut listed) = (Default::default(), Vec::new(), 0);
+        for principal in [None, Some("exchange"), Some("another")] {
+            let filter = TaskFilter { principal: principal.map(Into::into), from, most: 10 };
+            let page = kernel.query_counting(&Query::Tasks(filter), &mut fuel).unwrap();
+            let Answer::Tasks(page) = page else { panic!("{page:?}") };
+            for task in page {
+                (from, listed) = ((task.began, task.name.1 + 1), listed + 1);
+                if let [(Awaited::Reply(call), _)] = task.waits[..] {
+                    calls.push((task.name, call));
+                }
+            }
+        }
+        let callees = Query::Callees(calls.into_iter().collect());
+        let Answer::Callees(callees) = kernel.query_counting(&callees, &mut fuel).unwrap() else {
+            panic!()
+        };
+        assert_eq!((listed, callees.len()), (20, 10));
+        assert!(callees.iter().all(|it| it.stage == CallStage::Paused));
+        fuel
+    });
+    assert_eq!(few, many);
+}

@@ -248,9 +248,7 @@ impl State {
                 self.silent_kernel_of(it, &it.wait, it.deadline.as_deref()).is_some()
                     || self.is_cut_from_root(it)
             };
-            let mut held_up =
-                Vec::from_iter(self.txns.unordered().filter(is_held_up).map(Record::id));
-            held_up.sort_unstable();
+            let held_up = Vec::from_iter(self.txns.active().filter(is_held_up).map(Record::id));
             held_up.into_iter().for_each(|txn| self.queue_check(txn));
         }
     }

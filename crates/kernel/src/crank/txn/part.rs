@@ -19,7 +19,7 @@ impl State {
     pub fn call_off_parts(&mut self, vat: VatId) {
         let has_voted =
             |it: &&Record| matches!(it.wait, Wait::Decision) && it.prepared.vats.contains(&vat);
-        let parts = self.txns.sorted().filter(has_voted).map(|it| (it.terms.id, it.source()));
+        let parts = self.txns.active().filter(has_voted).map(|it| (it.terms.id, it.source()));
         for (id, source) in Vec::from_iter(parts) {
             self.signal_for(source, id.txn.vat, &TxnMessage::Report(id, Setback::Wounded));
         }

@@ -1,10 +1,11 @@
 //! Finds a call or its reply among the waiting messages, and drops calls that have been answered while they wait.
 //!
-//! Only [a cancel or a withdrawal](crate::crank::cancel) asks. So the index is built when one does, and is dropped once keeping it
+//! Only [a cancel or a withdrawal](crate::crank::cancel) asks, or a list of tasks. So the index is built when one does, and is dropped once keeping it
 //! up has cost more than building it again would.
 
 use std::cell::{Cell, OnceCell};
 use std::collections::BTreeMap;
+use std::ops::RangeInclusive;
 
 use super::Mail;
 use crate::Fault;
@@ -79,13 +80,7 @@ impl Calls {
 impl Mail {
     /// The message, unless it is a call that has been dropped. Not to be called in a turn that it has begun.
     pub fn find(&self, leg: Leg) -> Option<(Message, Whereabouts)> {
-        let index = self.calls.index.get_or_init(|| {
-            let (all, mut cost) = (self.outboxes.values().chain([&self.run_queue]), 0);
-            let all = all.flat_map(Queue::messages).inspect(|_| cost += 1);
-            let messages = all.filter_map(|it| Some((key_of(it)?, it.clone()))).collect();
-            Box::new(Index { messages, cost, changes_since_use: Cell::new(0) })
-        });
-        index.changes_since_use.set(0);
+        let index = self.index_of_calls();
         let leg = leg.key();
         let mut queued = index.messages.range((leg, LogicalTime(0))..=(leg, LogicalTime(u64::MAX)));
         let is_it = |it: &&Message| key_of(it).is_some_and(|key| key.0 == leg);
@@ -95,6 +90,28 @@ impl Mail {
         };
         let is_dropped = matches!(leg, Leg::Call(call) if self.calls.dropped.contains(&call));
         (!is_dropped).then(|| (message.clone(), whereabouts))
+    }
+
+    /// The calls with these handles that wait in the run queue or an outbox.
+    pub fn calls_with(&self, handles: RangeInclusive<Handle>) -> impl Iterator<Item = &Message> {
+        let [first, last] = [handles.start(), handles.end()].map(|it| Leg::Call(*it));
+        let messages = &self.index_of_calls().messages;
+        messages.range((first, LogicalTime(0))..=(last, LogicalTime(u64::MAX))).map(|it| it.1)
+    }
+
+    pub fn aside_messages(&self) -> impl Iterator<Item = &Message> {
+        self.aside.messages()
+    }
+
+    fn index_of_calls(&self) -> &Index {
+        let index = self.calls.index.get_or_init(|| {
+            let (all, mut cost) = (self.outboxes.values().chain([&self.run_queue]), 0);
+            let all = all.flat_map(Queue::messages).inspect(|_| cost += 1);
+            let messages = all.filter_map(|it| Some((key_of(it)?, it.clone()))).collect();
+            Box::new(Index { messages, cost, changes_since_use: Cell::new(0) })
+        });
+        index.changes_since_use.set(0);
+        index
     }
 
     fn whereabouts_of(&self, Message { lane, .. }: &Message) -> Whereabouts {
