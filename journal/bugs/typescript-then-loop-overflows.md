@@ -1,8 +1,11 @@
-# A loop through `then` overflows the stack after about 100 turns
+# A loop through `then` overflowed the stack after about 100 turns
 
-**Open.** An independent check of the promises found it. In a transaction `then` calls its listener at once, so `price().then(() => next(left - 1))` nests four frames a turn. The handler fails, and leaves nothing.
+**Fixed.** An independent check of the promises found it.
 
-A fix was built and undone. Once 24 listeners were nested, it put off one whose code was already running until the others had returned. An independent check then read a field after such a loop, and got 23 for 30, with a 200.
-A wrong answer is worse than a failure. To put every listener off, as JavaScript does, would let arms take turns again.
-
-`a_loop_through_then_does_not_grow_the_stack` is expected to fail, and `each_turn_of_a_loop_through_then_runs_at_once` guards against that fix.
+- **It showed** as a handler that failed, and left nothing.
+- **Cause.** In a transaction `then` calls its listener at once, so `price().then(() => next(left - 1))` nested four frames a turn.
+- **A first fix was undone.** Once 24 listeners were nested, it put the next off. An independent check then read a field after such a loop, and got 23 for 30. To put every listener off, as JavaScript does, would let arms take turns again.
+- **Fix.** A listener is put off only where no code can run in between. The compiler marks the functions that return a `then`, and the listeners that return a call (`compiler/tail-calls.mjs`).
+  If those lead straight from one `then` to the next, the first makes the second as it gets control back.
+- **Tests.** `a_loop_through_then_does_not_grow_the_stack`, in six forms. `each_turn_of_a_loop_through_then_runs_at_once` and `code_that_follows_a_turn_of_such_a_loop_sees_all_later_turns` guard the order.
+- **What is left.** A turn that goes on after the next, or drops its promise, still nests. So does an `async` function that calls itself. Those are under the manual's limit of about 300 functions.

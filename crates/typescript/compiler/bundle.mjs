@@ -7,10 +7,11 @@ import { goOnAtOnce } from "./awaits.mjs";
 import { quit, SDK } from "./complaints.mjs";
 import { inlineSmallFunctions } from "./inline.mjs";
 import { findSharedParameter } from "./parameters.mjs";
+import { markTailCalls } from "./tail-calls.mjs";
 import { askWithoutSending } from "./thenables.mjs";
 
 /** A function of what the glue hands over, which returns what the glue is to call. See `sdk/runtime/engine.ts`. */
-const OPENING = `(function () { "use strict"; const __engine = [...arguments]; let __explain = String, __hooks, __sendIfCall, __sendInWorkflow, __unsent, __hasEnded, __outcome, __defaults, __secretsIn; try {\n`;
+const OPENING = `(function () { "use strict"; const __engine = [...arguments]; let __explain = String, __hooks, __sendIfCall, __sendInWorkflow, __unsent, __hasEnded, __outcome, __turns, __defaults, __secretsIn; try {\n`;
 const CLOSING = `} catch (thrown) { throw __explain(thrown); } return __hooks;\n`;
 
 /** `rewritten` has the text to use in place of some files, by their paths. */
@@ -58,7 +59,7 @@ export async function bundle(actors, rewritten) {
   }
   const lines = `\n${sourceLines(script, sources)}`;
   const isSdk = (line) => sources.findEntry(line, Infinity).originalSource?.startsWith(relative(".", SDK));
-  return `${OPENING}${goOnAtOnce(askWithoutSending(inlineSmallFunctions(script, isSdk)))}${CLOSING}function __sourceLines() { return ${quote(lines)}; } })`;
+  return `${OPENING}${goOnAtOnce(askWithoutSending(markTailCalls(inlineSmallFunctions(script, isSdk), isSdk)))}${CLOSING}function __sourceLines() { return ${quote(lines)}; } })`;
 }
 
 /** For each line of the script, the columns at which it passes to another line of the app's own source. */

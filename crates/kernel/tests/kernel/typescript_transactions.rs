@@ -172,11 +172,19 @@ fn each_turn_of_a_loop_through_then_runs_at_once() {
     Tellers::anywhere(|it, _| assert_eq!(it.result("chain", json!(40)), 40));
 }
 
-/// This is expected to fail. See `journal/bugs/typescript-then-loop-overflows.md`.
 #[test]
-#[should_panic(expected = "stack")]
 fn a_loop_through_then_does_not_grow_the_stack() {
-    Tellers::anywhere(|it, _| assert_eq!(it.result("chain", json!(400)), 400));
+    Tellers::anywhere(|it, _| {
+        assert_eq!(it.result("chain", json!(400)), 400);
+        for way in ["declared", "mutual", "retry", "method", "failing"] {
+            assert_eq!(it.result("loop", json!([way, 400])), 400, "{way}");
+        }
+    });
+}
+
+#[test]
+fn code_that_follows_a_turn_of_such_a_loop_sees_all_later_turns() {
+    Tellers::anywhere(|it, _| assert_eq!(it.result("lookBack", json!(10)), json!(vec![10; 9])));
 }
 
 #[test]

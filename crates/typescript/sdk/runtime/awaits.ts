@@ -50,18 +50,70 @@ export function outcome(): unknown {
   throw taken;
 }
 
+/**
+ * One run of a listener. If the last that it does is another `then`, that is left to the `then` which has called it. Nothing can
+ * happen in between, so the order is the same, and a loop does not grow the stack.
+ */
+class Turn {
+  isOver = false;
+  promise: Promise<unknown> | undefined;
+  fulfilled: unknown;
+  rejected: unknown;
+}
+
+/** The turn that the function which is about to begin may end. */
+let offered: Turn | undefined;
+const TAKES_TURN = Symbol();
+
+export const turns = {
+  /** Notes that a function begins with `take`. */
+  mark(owner: any): unknown {
+    return Object.defineProperty(owner, TAKES_TURN, { value: owner });
+  },
+
+  take(): Turn | undefined {
+    const turn = offered;
+    offered = undefined;
+    return turn;
+  },
+
+  /** Comes between the arguments of a function's last call, and that call. */
+  pass(turn: Turn | undefined, callee: any, args: unknown[]): unknown[] {
+    if (turn !== undefined && callee?.[TAKES_TURN] === callee) offered = turn;
+    return args;
+  },
+
+  /** Gives what a function's last `then` or `catch` is to be called on. */
+  beforeThen(turn: Turn | undefined, target: any): unknown {
+    if (turn === undefined || turn.isOver || !(target instanceof Call || Object.getPrototypeOf(target ?? 0) === Promise.prototype)) return target;
+    const promise = Promise.resolve(target);
+    const leave = (fulfilled: unknown, rejected: unknown) => void Object.assign(turn, { promise, fulfilled, rejected });
+    // oxlint-disable-next-line unicorn/no-thenable -- It stands in for a promise.
+    return { then: leave, catch: (rejected: unknown) => leave(undefined, rejected) };
+  },
+};
+
 // `catch`, `finally` and the combinators all go through this.
 const later: Function = Reflect.get(Promise.prototype, "then");
 Reflect.set(Promise.prototype, "then", function (this: Promise<unknown>, fulfilled?: any, rejected?: any): any {
   if (!isTransaction) return later.call(this, fulfilled, rejected);
-  if (!hasEnded(this)) return later.call(outcome(), fulfilled, rejected);
-  const hasFailed = isFailure, listener = hasFailed ? rejected : fulfilled;
-  isFailure = false;
-  const value = outcome();
-  if (typeof listener !== "function") return hasFailed ? Promise.reject(value) : Promise.resolve(value);
-  try {
-    return Promise.resolve(listener(value));
-  } catch (error) {
-    return Promise.reject(error);
+  for (let hasNext = hasEnded(this); hasNext; ) {
+    const hasFailed = isFailure, listener = hasFailed ? rejected : fulfilled;
+    isFailure = false;
+    const value = outcome();
+    if (typeof listener !== "function") return hasFailed ? Promise.reject(value) : Promise.resolve(value);
+    const turn = (offered = listener[TAKES_TURN] === listener ? new Turn() : undefined);
+    try {
+      const result = listener(value);
+      if (turn?.promise === undefined) return Promise.resolve(result);
+    } catch (error) {
+      return Promise.reject(error);
+    } finally {
+      offered = undefined;
+      if (turn !== undefined) turn.isOver = true;
+    }
+    ({ fulfilled, rejected } = turn);
+    hasNext = hasEnded(turn.promise);
   }
+  return later.call(outcome(), fulfilled, rejected);
 });

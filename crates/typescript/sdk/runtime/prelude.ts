@@ -4,7 +4,7 @@ import "./ambient.ts";
 import { Call } from "../call.ts";
 import { secretsIn } from "../secret.ts";
 import { defaultsOf, first, whole } from "./defaults.ts";
-import { hasEnded, outcome } from "./awaits.ts";
+import { hasEnded, outcome, turns } from "./awaits.ts";
 import "./hidden-awaits.ts";
 import "./joins.ts";
 import { explain } from "./blame.ts";
@@ -25,6 +25,11 @@ declare let __hasEnded: typeof hasEnded, __outcome: typeof outcome;
 
 __hasEnded = hasEnded;
 __outcome = outcome;
+
+/** What `compiler/tail-calls.mjs` puts into the functions of a loop through `then`. */
+declare let __turns: typeof turns;
+
+__turns = turns;
 
 /** What `compiler/thenables.mjs` puts around a value whose `then` is read and not called. */
 declare let __unsent: (value: unknown) => unknown;

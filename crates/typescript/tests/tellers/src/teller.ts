@@ -232,6 +232,52 @@ export class Teller {
     return this.cash;
   }
 
+  /** Runs a loop through `then` that is written in this way, and says how much it has added. */
+  @method async loop([way, turns]: [string, number]): Promise<number> {
+    const [before, add] = [this.cash, () => teller(ctx.id).add(1)];
+    let left = turns;
+    function declared(): Promise<unknown> | undefined {
+      if (left-- > 0) return Promise.resolve(add()).then(declared);
+      return undefined;
+    }
+    const one = (n: number): Promise<unknown> => add().then(() => (n > 1 ? other(n - 1) : undefined));
+    const other = async (n: number): Promise<unknown> => {
+      await add();
+      return Promise.resolve(n).then(async (it) => it > 1 && one(it - 1));
+    };
+    const retry = (): Promise<unknown> => add().then(() => --left > 0 && Promise.reject(new Error("again"))).catch(() => retry());
+    const failing = (n: number): Promise<unknown> => add().then(() => (n > 1 ? failing(n - 1) : Promise.reject(new Error("the end"))));
+    if (way === "declared") await declared();
+    if (way === "mutual") await one(turns);
+    if (way === "retry") await retry();
+    if (way === "method") await this.step(turns);
+    if (way === "failing" && (await failing(turns).catch((error) => error.message)) !== "the end") throw new Error("the failure was lost");
+    return this.cash - before;
+  }
+
+  private step(left: number): Promise<unknown> {
+    return teller(ctx.id).add(1).then(() => (left > 1 ? this.step(left - 1) : undefined));
+  }
+
+  /** What each turn of a loop sees after the later turns, where its call of the next is not its last act. */
+  @method async lookBack(turns: number): Promise<number[]> {
+    const seen: number[] = [];
+    const next = (left: number): Promise<unknown> => teller(ctx.id).add(1).then(() => (left > 1 ? [look, guarded][left % 2](left - 1) : undefined));
+    const through = (left: number): Promise<unknown> => Promise.resolve().then(() => between(left));
+    const between = (left: number) => [next(left), seen.push(this.cash)][0];
+    const look = (left: number) => through(left);
+    const guarded = (left: number) =>
+      Promise.resolve().then(() => {
+        try {
+          return next(left);
+        } finally {
+          seen.push(this.cash);
+        }
+      });
+    void next(turns);
+    return seen;
+  }
+
   /** Leaves a generator early that has awaited often, and whose `finally` awaits twice. */
   @method async leaveEarly(other: string): Promise<number> {
     async function* steps() {
