@@ -34,11 +34,11 @@ use crate::api::id::{InVat, TaskId};
 use crate::api::origin::{Account, Origin};
 use crate::checkpoint::table::HashedTable;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::messages::message::{Body, Handle, Message, Waiter};
 use crate::collections::lazy_index::LazyIndex;
+use crate::messages::message::{Body, Handle, Message, Waiter};
 use crate::tasks::isolation::WriteCounters;
-use crate::tasks::lives::{CrankLife, Lives, Making};
 use crate::tasks::list_key::ListKey;
+use crate::tasks::lives::{CrankLife, Lives, Making};
 use crate::tasks::task::{Phase, Task, open_start};
 use crate::{Fault, Hash, Time};
 
@@ -87,8 +87,8 @@ impl Tasks {
             usage,
             undecided,
             by_handle: LazyIndex::default(),
-by_actor: LazyIndex::default(),
-by_age: LazyIndex::default(),
+            by_actor: LazyIndex::default(),
+            by_age: LazyIndex::default(),
             lives: Lives::restore(saved)?,
         })
     }
@@ -130,7 +130,10 @@ by_age: LazyIndex::default(),
         self.holders_of(handle.key()..=handle.key()).next()
     }
 
-    pub fn holders_of(&self, handles: RangeInclusive<Handle>) -> impl Iterator<Item = InVat<TaskId>> {
+    pub fn holders_of(
+        &self,
+        handles: RangeInclusive<Handle>,
+    ) -> impl Iterator<Item = InVat<TaskId>> {
         let keys = self.by_handle.get(self.table.values().map(|it| handle_key(it)));
         let rest = keys.range((*handles.start(), InVat(TaskId(0), VatId(0)))..);
         rest.take_while(move |it| handles.contains(&it.0)).map(|it| it.1)
@@ -145,14 +148,21 @@ by_age: LazyIndex::default(),
 
     /// Those of them whose handlers wait.
     fn handlers_at(&self, actor: &ActorName) -> Vec<TaskId> {
-        let waits = |id: &_| self.get(id).is_some_and(|it| matches!(it.phase, Phase::Waiting { .. }));
+        let waits =
+            |id: &_| self.get(id).is_some_and(|it| matches!(it.phase, Phase::Waiting { .. }));
         self.at(actor).filter(waits).map(|it| it.0).collect()
     }
 
     /// [One of the lists](ListKey::list).
-    pub fn listed(&self, principal: Option<&str>, from: (Time, u64)) -> impl Iterator<Item = &Task> {
+    pub fn listed(
+        &self,
+        principal: Option<&str>,
+        from: (Time, u64),
+    ) -> impl Iterator<Item = &Task> {
         let keys = self.by_age.get(self.table.values().map(|it| list_keys(it)));
-        ListKey::list(keys, principal, from).filter_map(|it| self.get(&InVat(TaskId(it.number), it.vat))).map(|it| &**it)
+        ListKey::list(keys, principal, from)
+            .filter_map(|it| self.get(&InVat(TaskId(it.number), it.vat)))
+            .map(|it| &**it)
     }
 
     pub fn write_counters(&self) -> &WriteCounters {

@@ -60,10 +60,10 @@ use crate::checkpoint::table::HashedTable;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::collections::lazy_index::LazyIndex;
 use crate::messages::message::{Handle, Lane, Manner, Message, Waiter};
-use crate::tasks::list_key::ListKey;
-use crate::tasks::task::open_start;
 use crate::messages::txn::{AttemptId, LogicalTime, Placing, TxnId};
 use crate::streams::stream::Streams;
+use crate::tasks::list_key::ListKey;
+use crate::tasks::task::open_start;
 use crate::{BatchIndex, Fault, KernelId, KeyDigest, Time};
 
 /// Invariant: `locks` has the locks of every record, also of the one that is taken out to run. `index` covers only those in the table.
@@ -141,8 +141,8 @@ impl Transactions {
             doubts: Doubts::default(),
             index: Index { awaited: Awaited::new(slots.kernels), ..Index::default() },
             active: LazyIndex::default(),
-by_call: LazyIndex::default(),
-by_age: LazyIndex::default(),
+            by_call: LazyIndex::default(),
+            by_age: LazyIndex::default(),
             freed: Vec::new(),
         };
         for record in all.records.values() {
@@ -206,15 +206,23 @@ by_age: LazyIndex::default(),
 
     /// The messages of the roots that are to answer these calls.
     pub fn calls_with(&self, handles: RangeInclusive<Handle>) -> impl Iterator<Item = &Message> {
-        let rest = self.by_call.get(self.unordered().map(call_key)).range((*handles.start(), TxnId::default())..);
+        let rest = self
+            .by_call
+            .get(self.unordered().map(call_key))
+            .range((*handles.start(), TxnId::default())..);
         let roots = rest.take_while(move |it| handles.contains(&it.0));
         roots.filter_map(|it| Some(&self.get(it.1)?.root.as_ref()?.message))
     }
 
     /// [One of the lists](ListKey::list).
-    pub fn listed(&self, principal: Option<&str>, from: (Time, u64)) -> impl Iterator<Item = &Record> {
+    pub fn listed(
+        &self,
+        principal: Option<&str>,
+        from: (Time, u64),
+    ) -> impl Iterator<Item = &Record> {
         let keys = self.by_age.get(self.unordered().map(list_keys));
-        ListKey::list(keys, principal, from).filter_map(|it| self.get(TxnId { vat: it.vat, number: it.number }))
+        ListKey::list(keys, principal, from)
+            .filter_map(|it| self.get(TxnId { vat: it.vat, number: it.number }))
     }
 
     /// Takes a record out. It keeps its locks, and no longer waits.
@@ -519,8 +527,8 @@ impl Part for Transactions {
             doubts,
             index,
             active: _,
-by_call: _,
-by_age: _,
+            by_call: _,
+            by_age: _,
             freed,
         } = self;
         records.list(listing);

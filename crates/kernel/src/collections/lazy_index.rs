@@ -57,7 +57,8 @@ impl<K: Ord> LazyIndex<K> {
 
 #[test]
 fn it_reads_its_table_once_for_many_look_ups_and_is_not_kept_up_for_none() {
-    let (mut index, mut table, reads) = (LazyIndex::default(), Vec::from_iter(0..100), Cell::new(0));
+    let (mut index, mut table, reads) =
+        (LazyIndex::default(), Vec::from_iter(0..100), Cell::new(0));
     for new in 100..1000 {
         let all = table.iter().inspect(|_| reads.set(reads.get() + 1)).map(|it| [*it]);
         assert!(index.get(all).iter().eq(&table));

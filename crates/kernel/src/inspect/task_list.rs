@@ -232,16 +232,21 @@ impl State {
         let mut messages = Vec::new();
         for &call @ ((vat, task), id) in calls {
             let handles = Handle::all_of(InVat(TaskId(task), vat), id);
-            for task in self.tasks.holders_of(handles.clone()).filter_map(|it| self.tasks.get(&it)) {
+            for task in self.tasks.holders_of(handles.clone()).filter_map(|it| self.tasks.get(&it))
+            {
                 *fuel += LOOK_FUEL;
                 let handler = Some(handler(open_start(&task.start)?.envelope));
                 found.push(Callee { call, handler, stage: CallStage::Running });
             }
-            messages.extend(self.mail.calls_with(handles.clone()).chain(self.txns.calls_with(handles)).cloned());
+            messages.extend(
+                self.mail.calls_with(handles.clone()).chain(self.txns.calls_with(handles)).cloned(),
+            );
         }
         messages.extend(self.mail.aside_messages().cloned());
         for stream in self.mail.streams.positions() {
-            messages.extend(self.mail.streams.unacknowledged_messages(stream.peer)?.into_iter().map(|it| it.1));
+            messages.extend(
+                self.mail.streams.unacknowledged_messages(stream.peer)?.into_iter().map(|it| it.1),
+            );
         }
         for message in messages {
             *fuel += LOOK_FUEL;

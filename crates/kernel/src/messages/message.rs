@@ -9,7 +9,7 @@ use crank_abi::{CallId, Caller, Cause, Envelope, Failure, TimerId, VatId, home_i
 use serde::{Deserialize, Serialize};
 
 use crate::admission::keys::Claim;
-use crate::api::id::{ModuleTag, InVat, TaskId};
+use crate::api::id::{InVat, ModuleTag, TaskId};
 use crate::api::origin::{Account, Origin};
 use crate::api::slots::Slots;
 use crate::checkpoint::stored::Stored;
@@ -212,7 +212,8 @@ pub(crate) struct Handle {
 impl Handle {
     /// All that one call of a task may have.
     pub fn all_of(InVat(task, vat): InVat<TaskId>, id: CallId) -> RangeInclusive<Self> {
-        let with = |stamp| Self { vat, waiter: Waiter::Task(task, CallName { id, stamp: Stamp(stamp) }) };
+        let with =
+            |stamp| Self { vat, waiter: Waiter::Task(task, CallName { id, stamp: Stamp(stamp) }) };
         with([0; 4])..=with([u8::MAX; 4])
     }
 

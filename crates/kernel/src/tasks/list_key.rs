@@ -17,13 +17,26 @@ pub(crate) struct ListKey {
 }
 
 impl ListKey {
-    pub fn all_of(caller: Caller<'_>, began: Time, (vat, number): (VatId, u64)) -> impl Iterator<Item = Self> + use<> {
+    pub fn all_of(
+        caller: Caller<'_>,
+        began: Time,
+        (vat, number): (VatId, u64),
+    ) -> impl Iterator<Item = Self> + use<> {
         let own = if let Caller::Client(name) = caller { Some(hash_of(name)) } else { None };
-        [Some(None), own.map(Some)].into_iter().flatten().map(move |principal| Self { principal, began, number, vat })
+        [Some(None), own.map(Some)].into_iter().flatten().map(move |principal| Self {
+            principal,
+            began,
+            number,
+            vat,
+        })
     }
 
     /// One of the lists, from this time and number on. It may have entries of another principal with the same hash.
-    pub fn list<'k>(keys: &'k BTreeSet<Self>, principal: Option<&str>, (began, number): (Time, u64)) -> impl Iterator<Item = Self> + use<'k> {
+    pub fn list<'k>(
+        keys: &'k BTreeSet<Self>,
+        principal: Option<&str>,
+        (began, number): (Time, u64),
+    ) -> impl Iterator<Item = Self> + use<'k> {
         let principal = principal.map(hash_of);
         let rest = keys.range(Self { principal, began, number, vat: VatId(0) }..);
         rest.copied().take_while(move |it| it.principal == principal)

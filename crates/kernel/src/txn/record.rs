@@ -9,8 +9,8 @@ use crate::api::slots::Slots;
 use crate::checkpoint::stored::Stored;
 use crate::collections::format_7;
 use crate::collections::prefetch::prefetch;
-use crate::messages::names::Names;
 use crate::messages::message::{Body, Handle, Lane, Message, Waiter};
+use crate::messages::names::Names;
 use crate::messages::txn::{Deadline, LogicalTime, Need, Terms, TxnId, TxnMessage};
 use crate::txn::extensions::Extensions;
 use crate::txn::holds::Holds;
@@ -230,14 +230,18 @@ impl Record {
         Age { began: self.terms.began, txn: self.id() }
     }
 
-    /// A root goes by the handler that has begun it, and any other part by the first that was called there. 
+    /// A root goes by the handler that has begun it, and any other part by the first that was called there.
     /// It has none if a workflow is listed in its place: with a crank that waits, or with the funds that it waits for.
     pub fn listed_handler(&self) -> Result<Option<(Caller<'_>, Envelope<'_>)>, Fault> {
         let first = self.root.as_ref().map(|it| &it.message).or(self.tape.first_arrival());
         Ok(match first.map(Message::open).transpose()?.map(|it| it.body) {
-            Some(Body::Start(start)) if start.is_escrows() && self.awaited_funds().is_some() => None,
+            Some(Body::Start(start)) if start.is_escrows() && self.awaited_funds().is_some() => {
+                None
+            }
             Some(Body::Start(start)) => Some((start.caller, start.envelope)),
-            Some(Body::Txn(_, bytes)) if let Some(TxnMessage::Calls(it)) = TxnMessage::read(bytes) => {
+            Some(Body::Txn(_, bytes))
+                if let Some(TxnMessage::Calls(it)) = TxnMessage::read(bytes) =>
+            {
                 it.calls.first().map(|call| (call.caller, call.envelope))
             }
             _ => None,
