@@ -27,6 +27,10 @@ Only the last was built. The others were judged by argument.
 - **Locks say what to put back.** A saved write returns to the store when its place is locked again. To apply all of them for each reply would have left a square.
 - **The tape stays.** So progress can always be dropped, and what-if and the handler log run the transaction whole, as they did.
 
+## Times
+
+A TypeScript app on four cores, in a build for tests and on a busy machine, so only the ratios count. The dividend took 6.0 s for 600 holders and 56 s for 6,000.
+
 ## How it was checked
 
 The thresholds were lowered by hand, so that nearly every transaction was long and gave up its turn every few asks. The oracle then ran in Rust and TypeScript, with twins restored after each batch, and with recoveries.

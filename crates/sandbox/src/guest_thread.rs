@@ -15,6 +15,8 @@ use crate::{Fault, Host, Module, Paused, Run, Stop, Usage};
 
 /// Each keeps an instance, and those of its callees. Further guests of this process are replayed.
 const THREADS_MAX: usize = 128;
+/// The guest and its host run on [another stack](crate::stack), so this needs room only to make an instance.
+const STACK_BYTES: usize = 512 << 10;
 
 static THREADS: AtomicUsize = AtomicUsize::new(0);
 
@@ -54,7 +56,7 @@ impl GuestThread {
         let mut borrower = Borrower { loan: None, loans: lent, reports: reported, _place: place };
         let (module, entry) = (module.clone(), entry.to_vec());
         #[expect(clippy::disallowed_methods, reason = "it runs only while its caller waits")]
-        let builder = thread::Builder::new().name("paused guest".into());
+        let builder = thread::Builder::new().name("paused guest".into()).stack_size(STACK_BYTES);
         let handle = builder.spawn(move || {
             if borrower.await_loan() {
                 let run = module.run_live(&entry, None, fuel, &mut borrower);

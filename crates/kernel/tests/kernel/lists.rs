@@ -102,11 +102,11 @@ fn a_page_of_tasks_and_its_callees_cost_the_same_beside_any_backlog() {
         cluster.pull("puppet/paused", crank_kernel::Command::Pause);
         let deal = ("payer", "payee", cluster.time.0 + 3_600_000);
         for nth in 0..count {
-            cluster.begin(&format!("p{nth}"), &[Call("paused".into(), vec![Add(1)])]);
+            cluster.begin(&format!("p{nth}"), &[Sleep(5000), Call("paused".into(), vec![Add(1)])]);
             cluster.start("firm/deal", "settle", &deal);
             cluster.step();
         }
-        cluster.drain();
+        cluster.pass_time(5000);
         let (kernel, mut fuel) = (&cluster.members[0].kernel, 0);
         let (mut from, mut calls, mut listed) = (Default::default(), Vec::new(), 0);
         for principal in [None, Some("exchange"), Some("another")] {
