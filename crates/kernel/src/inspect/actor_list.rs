@@ -74,6 +74,7 @@ impl State {
                 && actor.actor_type == filter.actor_type
                 && is_early(actor.id)
                 && filter.admits(actor.id)
+                && !first.contains(actor.id)
                 && Rows::new(&self.actors, &name).is_in_use()
                 && first.insert(actor.id.into())
                 && first.len() > most
