@@ -94,6 +94,22 @@ fn the_arms_of_a_join_run_one_after_another_however_they_are_written() {
 }
 
 #[test]
+fn the_arms_of_a_long_transaction_run_in_turn_and_cost_in_proportion_to_their_number() {
+    Tellers::anywhere(|it, other| {
+        let mut cash = 0;
+        let [few, many] = [50, 500].map(|count| {
+            let fuel = |it: &Tellers| it.cluster.outputs().map(|it| it.fuel_used).sum::<u64>();
+            let before = fuel(it);
+            cash += count;
+            assert_eq!(it.result("addInManyArms", json!([count, other])), cash);
+            fuel(it) - before
+        });
+        assert!(many < 12 * few, "ten times the calls take {} times the fuel", many / few);
+        it.cluster.assert_replays(500);
+    });
+}
+
+#[test]
 fn bare_calls_have_the_results_of_their_order_whatever_their_sizes() {
     Tellers::anywhere(|it, other| {
         // These take several asks, and one is larger than a group.

@@ -54,11 +54,11 @@ export function outcome(): unknown {
  * One run of a listener. If the last that it does is another `then`, that is left to the `then` which has called it. Nothing can
  * happen in between, so the order is the same, and a loop does not grow the stack.
  */
-class Turn {
-  isOver = false;
-  promise: Promise<unknown> | undefined;
-  fulfilled: unknown;
-  rejected: unknown;
+interface Turn {
+  isOver: boolean;
+  promise?: Promise<unknown>;
+  fulfilled?: unknown;
+  rejected?: unknown;
 }
 
 /** The turn that the function which is about to begin may end. */
@@ -95,25 +95,27 @@ export const turns = {
 
 // `catch`, `finally` and the combinators all go through this.
 const later: Function = Reflect.get(Promise.prototype, "then");
-Reflect.set(Promise.prototype, "then", function (this: Promise<unknown>, fulfilled?: any, rejected?: any): any {
-  if (!isTransaction) return later.call(this, fulfilled, rejected);
-  for (let hasNext = hasEnded(this); hasNext; ) {
+Reflect.set(Promise.prototype, "then", function (this: Promise<unknown>, fulfilled?: unknown, rejected?: unknown): unknown {
+  return isTransaction ? thenAtOnce(this, fulfilled, rejected) : later.call(this, fulfilled, rejected);
+});
+
+function thenAtOnce(promise: Promise<unknown>, fulfilled: any, rejected: any): unknown {
+  while (hasEnded(promise)) {
     const hasFailed = isFailure, listener = hasFailed ? rejected : fulfilled;
     isFailure = false;
     const value = outcome();
     if (typeof listener !== "function") return hasFailed ? Promise.reject(value) : Promise.resolve(value);
-    const turn = (offered = listener[TAKES_TURN] === listener ? new Turn() : undefined);
+    const turn: Turn | undefined = (offered = listener[TAKES_TURN] === listener ? { isOver: false } : undefined);
     try {
       const result = listener(value);
       if (turn?.promise === undefined) return Promise.resolve(result);
+      [promise, fulfilled, rejected] = [turn.promise, turn.fulfilled, turn.rejected];
     } catch (error) {
       return Promise.reject(error);
     } finally {
       offered = undefined;
       if (turn !== undefined) turn.isOver = true;
     }
-    ({ fulfilled, rejected } = turn);
-    hasNext = hasEnded(turn.promise);
   }
   return later.call(outcome(), fulfilled, rejected);
-});
+}

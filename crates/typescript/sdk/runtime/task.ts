@@ -131,6 +131,9 @@ function put(start: number): number {
 export class Sleep<T> extends Promise<T> {
   declare waiter: Waiter;
 
+  /** The engine keeps a shape only while some object has it. Without these two, the image of each waiting task would have copies. */
+  static readonly example = Object.assign(new this(ignore), { waiter: newWaiter(undefined, false) });
+
   static get [Symbol.species]() {
     return Promise;
   }

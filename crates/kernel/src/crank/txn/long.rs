@@ -250,7 +250,7 @@ impl Crank<'_> {
         }
     }
 
-    /// Notes that the innermost loop could go on from here, and has it do so later if others are due a turn.
+    /// Marks the start of a step, and has the run go on from there later if others are due a turn.
     #[cold]
     pub(super) fn begin_step(&mut self) -> Result<(), Halt> {
         self.note_step(0);
@@ -258,7 +258,16 @@ impl Crank<'_> {
         if run.spent >= SLICE_FUEL && !run.is_repeat { Err(self.wait(Wait::Turn)) } else { Ok(()) }
     }
 
-    /// Only notes that, in a long run. So many entries of the tape are then to be read again.
+    /// Has the step under way begin again. Only a long run can do that without the steps before it.
+    #[cold]
+    pub(super) fn repeat_step(&mut self) -> Halt {
+        match self.work.scope.long {
+            Some(_) => self.wait(Wait::Turn),
+            None => self.interrupt(Interrupt::Again),
+        }
+    }
+
+    /// Notes that the innermost loop could go on from here, if the run is long. So many entries of the tape are then to be read again.
     #[inline(always)]
     pub(super) fn note_step(&mut self, unread: usize) {
         if self.work.scope.long.is_some() {

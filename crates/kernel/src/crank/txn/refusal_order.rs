@@ -87,7 +87,7 @@ impl Writer<'_, '_> {
             if !is_alone {
                 // What it has learnt of the open debits counts only from now on.
                 self.crank.work.scope.record.flushed.clear();
-                return Err(self.crank.interrupt(Interrupt::Again));
+                return Err(self.crank.repeat_step());
             }
         }
         Ok(takes_lock)

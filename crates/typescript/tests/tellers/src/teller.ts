@@ -155,6 +155,13 @@ export class Teller {
     return this.cash;
   }
 
+  /** The same with so many arms. */
+  @method @atomic({ fuel: 4 }) async addInManyArms([count, other]: [number, string]): Promise<number> {
+    const ways = Object.values(ARMS);
+    await Promise.all(Array.from({ length: count }, (_, nth) => ways[nth % ways.length](this, () => teller(other).note("a"))));
+    return this.cash;
+  }
+
   @method async noteInOrder(other: string): Promise<number[]> {
     const note = () => teller(other).note("a"), twice = async () => [await note(), await note()];
     return (await Promise.all([note(), twice(), note(), twice(), ...[1, 2].map(note)])).flat();
