@@ -39,7 +39,7 @@ That found nothing. The suites run with the real thresholds, which the oracle's 
 ## What is left
 
 - Each run still copies the messages, events and timers so far, and reads the arguments of the calls that it is inside.
-- A recovery's redo and what-if run from the start for each reply, and never pause.
+- A recovery's redo and what-if run from the start for each reply, and never pause. What-if also does so for each turn of a costly one, so that is slower than it was.
 - A long transaction that has read the time makes a second pass. To run once more with a later time, as a short one does, could differ in a later crank and start again for ever.
 - Beyond 128 costly guests that wait in one process, the rest are replayed for each reply. The memory of those that keep their stacks is not counted.
 - A transaction becomes long only at a call. So one method that makes none can spend its four cranks' fuel at once.

@@ -68,12 +68,12 @@ pub(crate) struct Mark {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Position {
     /// Nothing.
-    AtMark,
+    Mark,
     /// The number of the next call, and the outcomes of the earlier ones.
-    AtCall(usize, Outcomes),
-    AtAsk(Box<Handler>, Guest),
+    Call(usize, Outcomes),
+    Ask(Box<Handler>, Guest),
     /// The guest has ended.
-    AtForward(Box<Handler>),
+    Forward(Box<Handler>),
 }
 
 /// The kernel's side of a handler.
@@ -105,12 +105,12 @@ impl Progress {
     /// About how much memory it takes.
     pub fn bytes(&self) -> u64 {
         let of_position = |it: &Position| match it {
-            Position::AtCall(_, outcomes) => {
+            Position::Call(_, outcomes) => {
                 size_of_val(&outcomes[..])
                     + outcomes.iter().flatten().map(|it| it.result.len()).sum::<usize>()
             }
-            Position::AtAsk(_, guest) => guest.0.parts().2.len(),
-            Position::AtMark | Position::AtForward(_) => 0,
+            Position::Ask(_, guest) => guest.0.parts().2.len(),
+            Position::Mark | Position::Forward(_) => 0,
         };
         self.loops.iter().map(|it| (size_of::<Loop>() + of_position(&it.position)) as u64).sum()
     }

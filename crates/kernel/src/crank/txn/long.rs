@@ -179,7 +179,7 @@ impl Crank<'_> {
         }
         let end = steps(self);
         if self.work.scope.long.is_some() {
-            self.leave_loop(Some(Position::AtMark));
+            self.leave_loop(Some(Position::Mark));
         }
         end
     }
@@ -193,9 +193,7 @@ impl Crank<'_> {
     ) -> Result<Outcomes, Halt> {
         let (is_long, mut first, mut outcomes) =
             (self.work.scope.long.is_some(), 0, Outcomes::new());
-        if is_long
-            && let Position::AtCall(next, earlier) = self.enter_loop(LoopKind::Calls(count))?
-        {
+        if is_long && let Position::Call(next, earlier) = self.enter_loop(LoopKind::Calls(count))? {
             (first, outcomes) = (next, earlier);
         }
         for nth in first..count {
@@ -204,7 +202,7 @@ impl Crank<'_> {
                 Ok(Some(outcome)) => outcomes.push(outcome),
                 Err(halt) => {
                     if is_long {
-                        self.leave_loop(Some(Position::AtCall(nth, outcomes)));
+                        self.leave_loop(Some(Position::Call(nth, outcomes)));
                     }
                     return Err(halt);
                 }
@@ -223,18 +221,13 @@ impl Crank<'_> {
         let number = long.loops;
         long.loops = number.wrapping_add(1);
         let (mark, position) = match long.last.loops.pop_if(|it| it.number == number) {
-            None => (self.mark(), Position::AtMark),
+            None => (self.mark(), Position::Mark),
             Some(last) if last.kind == kind && self.jump_to(&last.mark)? => {
                 (last.mark, last.position)
             }
             Some(_) => return Err(self.set_back(Setback::Diverged)),
         };
-        self.work.scope.long_run().open.push(Loop {
-            number,
-            kind,
-            mark,
-            position: Position::AtMark,
-        });
+        self.work.scope.long_run().open.push(Loop { number, kind, mark, position: Position::Mark });
         Ok(position)
     }
 

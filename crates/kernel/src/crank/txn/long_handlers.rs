@@ -32,10 +32,8 @@ impl Writer<'_, '_> {
     /// Takes the position, and leaves the one to go on from.
     fn go_on(&mut self, cause: &Cause<'_>, position: &mut Option<Position>) -> Result<(), Halt> {
         let guest = match position.take() {
-            Some(Position::AtAsk(handler, Guest(guest))) => {
-                self.restore(*handler).map(|()| guest)?
-            }
-            Some(Position::AtForward(handler)) => {
+            Some(Position::Ask(handler, Guest(guest))) => self.restore(*handler).map(|()| guest)?,
+            Some(Position::Forward(handler)) => {
                 self.restore(*handler)?;
                 return self.forward_in_steps(position);
             }
@@ -52,7 +50,7 @@ impl Writer<'_, '_> {
         let mut stepping = Stepping { writer: self, handler: None };
         let ((fuel, end), paused) = resume_guest(&program.module, guest, &mut stepping)?;
         let paused = stepping.handler.zip(paused);
-        *position = paused.map(|(handler, guest)| Position::AtAsk(handler.into(), Guest(guest)));
+        *position = paused.map(|(handler, guest)| Position::Ask(handler.into(), Guest(guest)));
         let end = self.end_run(fuel, end)?;
         self.crank.fuel -= paid;
         if matches!(end, Ok(None)) && read_result(&self.crank.work.effects.answer).is_none() {
@@ -63,7 +61,7 @@ impl Writer<'_, '_> {
     }
 
     fn forward_in_steps(&mut self, position: &mut Option<Position>) -> Result<(), Halt> {
-        *position = Some(Position::AtForward(self.save().into()));
+        *position = Some(Position::Forward(self.save().into()));
         self.crank.begin_step()?;
         self.end_whole(Ok(None))
     }
