@@ -36,6 +36,9 @@ A TypeScript app on four cores, in a build for tests and on a busy machine, so o
 The thresholds were lowered by hand, so that nearly every transaction was long and gave up its turn every few asks. The oracle then ran in Rust and TypeScript, with twins restored after each batch, and with recoveries.
 That found nothing. The suites run with the real thresholds, which the oracle's programs do not reach. So repeat this after a change to how calls run: set `LONG_TAPE_ENTRIES` to 0 and `SLICE_FUEL` to 8,000, and have `check_length` compare with 0.
 
+An independent check then found that what-if saw differences in the module that had run, if it stored a timer's id or cancelled one. A rehearsal draws a number for each earlier timer, so a run that goes on now skips as many.
+`it_goes_on_alike_after_any_restart_and_whoever_watches` covers that.
+
 ## What is left
 
 - Each run still copies the messages, events and timers so far, and reads the arguments of the calls that it is inside.

@@ -248,7 +248,7 @@ impl Crank<'_> {
             Some(_) => return Ok(()),
         }
         let recorded = self.conduct(task, end)?;
-        let trial = conduct.map_or(Trial::Skipped, |conduct| Trial::of(recorded, conduct));
+        let trial = conduct.map_or(Trial::Skipped, |conduct| self.judge(recorded, conduct));
         if let Some(candidate) = &mut self.state.candidate {
             candidate.set_image(task.name(), image.filter(|_| trial == Trial::Same));
         }
@@ -287,10 +287,21 @@ impl Crank<'_> {
                 candidate.ending =
                     Some(Ending::Failed(Failure::new(FailureKind::Error, OTHER_CALLS)));
             }
-            Trial::of(recorded, candidate)
+            self.judge(recorded, candidate)
         });
         self.observe(|trace| trace.trial = Some(trial.unwrap_or(Trial::Skipped)));
         Ok(())
+    }
+
+    /// A long transaction has numbered some of its alarms in earlier cranks, so those numbers do not count.
+    fn judge(&self, mut recorded: Conduct, mut candidate: Conduct) -> Trial {
+        if self.work.scope.record.is_long {
+            for conduct in [&mut recorded, &mut candidate] {
+                conduct.alarms.iter_mut().for_each(|it| it.number = 0);
+                conduct.cancelled.iter_mut().for_each(|it| it.1 = 0);
+            }
+        }
+        Trial::of(recorded, candidate)
     }
 
     /// The same for a view that has just been run for another actor.
@@ -421,12 +432,10 @@ impl Crank<'_> {
         for message in &effects.messages {
             conduct.sends.push(Sent::of(message, self.state.mail.slots)?);
         }
-        for (InVat((time, number), _), message) in &effects.alarms {
-            // A long transaction has numbered its timers in earlier cranks.
-            let due = (*time, if scope.record.is_long { 0 } else { *number });
+        for (InVat(due, _), message) in &effects.alarms {
             match message {
-                Some(message) => conduct.alarms.push(Alarm::of(due, message)?),
-                None => conduct.cancelled.push(due),
+                Some(message) => conduct.alarms.push(Alarm::of(*due, message)?),
+                None => conduct.cancelled.push(*due),
             }
         }
         conduct.cancelled.sort_unstable();

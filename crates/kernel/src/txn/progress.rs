@@ -55,6 +55,7 @@ pub(crate) struct Mark {
     pub thread: Thread,
     pub cursor: usize,
     pub asks: u32,
+    pub timers: u64,
     pub loops: u32,
     pub changed_bytes: u64,
     /// For each of the handlers that wait around it.

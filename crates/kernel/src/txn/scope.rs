@@ -67,6 +67,8 @@ pub(crate) struct RunState {
     pub cursor: usize,
     /// How many of the record's locks it has taken. They are the last.
     pub new_locks: usize,
+    /// How many timers it has set.
+    pub timers: u64,
     /// How many asks have come whose answers may be pinned.
     pub asks: u32,
     /// The innermost calls that have left this kernel and have no reply.
@@ -237,6 +239,7 @@ impl RunState {
             thread,
             cursor,
             new_locks,
+            timers,
             asks,
             awaited,
             is_leaf,
@@ -260,7 +263,7 @@ impl RunState {
         (*has_tried_candidate, *is_leaf, *is_tentative, *committed_as_leg) = Default::default();
         (*cursor, *new_locks, *asks, *busiest, *timer, *decided) = Default::default();
         (*ends_at_workflow, *refuses_at_once, *spent) = (false, false, 0);
-        *interrupt = None;
+        (*interrupt, *timers) = (None, 0);
         *awaited = None;
         *passed_lock = None;
         *frame = Frame::default();

@@ -99,11 +99,19 @@ fn it_goes_on_alike_after_any_restart_and_whoever_watches() {
     }
     office.cluster.call(&office.clerk, "book_with_notices", &office.holders(60)).bytes();
     office.cluster.call("account/a", "compute", &4).bytes();
+    let other = format!("clerk/{}", office.cluster.id_on(0, "clerk", "other"));
+    let [near, far] = [0, 1].map(|kernel| office.cluster.id_on(kernel, "account", "noticed"));
+    for count in [9, 10, 20] {
+        office
+            .cluster
+            .call(&other, "book_with_notices", &[vec![&far; count], vec![&near]].concat())
+            .bytes();
+    }
     assert_eq!(office.books(), (240, Vec::from_iter(0..240)));
     let posts = office.accounts.each_ref().map(|it| office.cluster.posts(it));
     assert_eq!(posts, [120, 60, 60]);
     assert!(office.holders(60).iter().all(|it| office.cluster.posts(it) == 8));
-    assert_eq!(office.cluster.events().count(), 60);
+    assert_eq!(office.cluster.events().count(), 60 + 42);
     office.cluster.assert_replays(1);
 
     let candidate = Candidate::load(&SANDBOX, &crank_forge::app("mill")).unwrap();

@@ -123,6 +123,7 @@ impl Writer<'_, '_> {
         };
         self.crank.work.scope.record.tape.pin(ask, what, Pin::Timer(timer));
         self.crank.work.scope.run.timer = Some(timer);
+        self.crank.work.scope.run.timers += 1;
         // Nobody has used it before, at any time.
         let locked_at = self.crank.work.scope.record.locked_at;
         let locked = self.lock(Item::Timer(timer), Mode::Exclusive);

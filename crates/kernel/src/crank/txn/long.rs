@@ -291,6 +291,7 @@ impl Crank<'_> {
             thread: run.thread.clone(),
             cursor: run.cursor,
             asks: run.asks,
+            timers: run.timers,
             loops,
             changed_bytes: run.size.changed_bytes,
             are_called_back: run.callers.iter().map(|it| it.1).collect(),
@@ -309,6 +310,9 @@ impl Crank<'_> {
         (run.is_repeat, run.spent, run.new_locks) = (is_repeat, 0, 0);
         (run.thread, run.cursor, run.asks) = (mark.thread.clone(), mark.cursor, mark.asks);
         (run.has_read_time, run.latest_time) = (mark.has_read_time, mark.latest_time);
+        // A run from the start would draw a number for each, and what-if needs the next timer to get the same id either way.
+        self.state.head.number +=
+            mark.timers.saturating_sub(mem::replace(&mut run.timers, mark.timers));
         run.size.changed_bytes = mark.changed_bytes;
         run.callers.iter_mut().zip(&mark.are_called_back).for_each(|(it, flag)| it.1 = *flag);
         self.work.effects.has_fallible_send = mark.has_fallible_send;

@@ -3,7 +3,7 @@
 use std::hint::black_box;
 use std::time::Duration;
 
-use crankworks::{Answer, Context, Leg, Map, Result, bail, join_all};
+use crankworks::{Answer, Context, Leg, Map, Result, Timer, bail, join_all};
 
 /// An actor whose transactions lock its field.
 #[crankworks::state]
@@ -162,6 +162,7 @@ impl Account {
 struct Clerk {
     count: u32,
     rows: Map<u32, u32>,
+    timer: Option<Timer>,
 }
 
 #[crankworks::actor]
@@ -196,13 +197,14 @@ impl Clerk {
         ctx.me().book_each(accounts).await
     }
 
-    /// Also sends each account a message first, emits an event and sets a timer.
+    /// Also sends each account a message first, emits an event and replaces a timer.
     #[public]
     async fn book_with_notices(ctx: Context<Self>, accounts: Vec<String>) -> Result<()> {
         for id in accounts {
             ctx.actor::<Account>(&id).post().send();
             ctx.emit("booked", &id);
-            ctx.after(Duration::from_secs(3600), |me| me.book_each(Vec::new()));
+            let timer = ctx.after(Duration::from_secs(3600), |me| me.book_each(Vec::new()));
+            ctx.with(|it| it.timer.replace(timer))?.map(|last| ctx.cancel(last));
             Self::book_each(ctx, vec![id]).await?;
         }
         Ok(())
