@@ -105,8 +105,6 @@ pub enum Freshness {
         round: u64,
         /// How long the fence may hold a batch back.
         lease: Duration,
-        /// If the round reads a split actor, how long it is until its home's next. Otherwise zero.
-        period_us: u32,
     },
     /// Between nodes: linearizable, but refused by the leader of any other term.
     InTerm(u64),

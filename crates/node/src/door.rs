@@ -192,11 +192,8 @@ impl Door {
         (node, kernel): (NodeId, KernelId),
         forward: Forward,
     ) -> Option<Forward> {
-        if let Operation::Read(Query::Branch { .. }, Freshness::Fenced { period_us, .. }) =
-            *forward.operation
-            && period_us > 0
-        {
-            self.combined.hear_wave(cx, kernel, Duration::from_micros(period_us.into()));
+        if let Operation::Read(Query::Branch { .. }, Freshness::Fenced { .. }) = *forward.operation {
+            self.combined.hear_wave(cx, kernel);
         }
         let Operation::Read(query, Freshness::Combined(patience)) = &*forward.operation else {
             return Some(forward);
@@ -305,12 +302,19 @@ impl Door {
                 }
                 true
             }
-            Response::Fenced { at, answer, is_full } => match pending.waiter {
+            Response::Fenced { at, answer, rest } => match pending.waiter {
                 Waiter::Step(id) => {
-                    self.combined.hear_fenced(cx, id, (at, answer), is_full);
+                    self.combined.hear_fenced(cx, id, (at, answer), rest.into());
                     false
                 }
                 Waiter::Client(_) => true,
+            },
+            Response::Resting(rest) => match pending.waiter {
+                Waiter::Step(id) if latest => {
+                    self.combined.hear_resting(cx, id, rest.into());
+                    false
+                }
+                _ => true,
             },
             Response::TooOld(time) if pending.date.is_none() => {
                 let arrival = cx.kernel_times.arrival_of(&pending.operation, pending.arrival);

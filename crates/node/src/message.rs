@@ -312,11 +312,28 @@ pub(crate) enum Response {
     Fenced {
         at: Position,
         answer: crank_kernel::Answer,
-        /// Whether the kernel has more work than it can do, so that any time for which it stands still is lost.
-        is_full: bool,
+        rest: Rest,
     },
     /// For a combined read: its fence stands behind this batch. The kernel is busy, and the answer follows.
     Standing(Position),
+    /// For a combined read: the kernel has stood still for too long, and raises no fence.
+    Resting(Rest),
+}
+
+/// For how many milliseconds a kernel asks combined reads not to stop it again.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Rest(u16);
+
+impl From<Duration> for Rest {
+    fn from(time: Duration) -> Self {
+        Self(time.as_millis().try_into().unwrap_or(u16::MAX))
+    }
+}
+
+impl From<Rest> for Duration {
+    fn from(Rest(ms): Rest) -> Self {
+        Self::from_millis(ms.into())
+    }
 }
 
 impl Message {

@@ -1,5 +1,7 @@
 //! What a node counts as it goes, for whoever asks. Nothing that the node does depends on it.
 
+use std::time::Duration;
+
 use crate::Histogram;
 
 /// Where inputs have waited at this node's leaders, and how much those have done, since it started.
@@ -28,6 +30,8 @@ pub struct Tally {
     pub combined_reads: u64,
     /// The rounds of fences that were begun for them.
     pub passes: u64,
+    /// For how long batches have waited behind fences here.
+    pub fenced: Duration,
 }
 
 impl Tally {
@@ -43,5 +47,6 @@ impl Tally {
         self.shared_views += other.shared_views;
         self.combined_reads += other.combined_reads;
         self.passes += other.passes;
+        self.fenced += other.fenced;
     }
 }

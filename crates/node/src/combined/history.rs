@@ -33,8 +33,11 @@ impl History {
     /// A pass has ended so.
     pub fn note(&mut self, outcome: &Outcome, now: Instant) {
         self.waits_since.take_if(|_| matches!(outcome, Outcome::Reply(_)));
-        let is_left_out = matches!(outcome, Outcome::LeftOut);
-        self.left_out_since = is_left_out.then(|| self.left_out_since.unwrap_or(now));
+        self.left_out_since = match outcome {
+            Outcome::LeftOut => self.left_out_since.or(Some(now)),
+            Outcome::Later => self.left_out_since,
+            _ => None,
+        };
     }
 
     /// Whether it has been left out for too long.

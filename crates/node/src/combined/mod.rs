@@ -95,8 +95,6 @@ struct Home {
     pace: Pace,
     /// The round that may have a fence standing.
     fencing: Option<u64>,
-    /// Whether the round that is due joins a wave.
-    joins_wave: bool,
     /// Whose view came first in the last round that had views left out before.
     went_first: Option<Sender>,
 }
@@ -146,11 +144,9 @@ impl CombinedReads {
         }
     }
 
-    /// The fence of a round that reads a split actor has come for a kernel.
-    pub fn hear_wave(&mut self, cx: &Context, id: KernelId, period: Duration) {
-        let (home, now) = (self.homes.entry(id).or_default(), cx.now.steady);
-        if home.pace.hear_wave(now, period) && home.fencing.is_none() {
-            home.joins_wave = home.has_readers_of_split() && home.pace.may_join(now);
+    /// The fence of another home's round has come for a kernel.
+    pub fn hear_wave(&mut self, cx: &Context, id: KernelId) {
+        if self.homes.get_mut(&id).is_some_and(|home| home.pace.hear_wave(cx.now.steady)) {
             self.plan_round(cx, id);
         }
     }
@@ -164,23 +160,27 @@ impl CombinedReads {
         });
     }
 
-    /// A step has ended with an answer from behind a fence.
+    /// A step has ended with an answer from behind a fence, whose kernel asks for this rest.
     pub fn hear_fenced(
         &mut self,
         cx: &mut Context,
         id: StepId,
         (at, answer): (Position, Answer),
-        is_full: bool,
+        rest: Duration,
     ) {
         let held = self.rounds.values().map(Round::bytes).sum::<usize>();
         let is_too_much = matches!(&answer, Answer::Branch(it) if held + it.len() > HELD_BYTES_MAX);
+        self.note_rest(cx, id, rest);
         if let Some(round) = self.rounds.get_mut(&id.round) {
             round.note_fence(id, at, cx.now.steady);
-            if is_full {
-                round.note_full();
-            }
         }
         self.end_step(cx, id, if is_too_much { Err(too_many()) } else { Ok((at, answer)) });
+    }
+
+    /// A step has ended without a fence, since its kernel needs this rest first.
+    pub fn hear_resting(&mut self, cx: &mut Context, id: StepId, rest: Duration) {
+        self.note_rest(cx, id, rest);
+        self.end_step(cx, id, Err(Overload::Sender.into()));
     }
 
     /// A step has ended in any other way.
@@ -224,6 +224,13 @@ impl CombinedReads {
         }
     }
 
+    fn note_rest(&mut self, cx: &Context, id: StepId, rest: Duration) {
+        if let Some(round) = self.rounds.get_mut(&id.round).filter(|_| !rest.is_zero()) {
+            round.note_rest();
+            self.homes.entry(round.home()).or_default().pace.note_rest(cx.now.steady + rest);
+        }
+    }
+
     fn enqueue(
         &mut self,
         cx: &Context,
@@ -237,25 +244,27 @@ impl CombinedReads {
     }
 
     fn plan_round(&mut self, cx: &Context, id: KernelId) {
-        let home = &self.homes[&id];
-        let mut ready = home.queues.values().filter(|it| it.is_ready()).peekable();
-        if home.fencing.is_none() && ready.peek().is_some() {
-            let start = match ready.all(Queue::needs_rounds) {
-                _ if home.joins_wave => cx.now.steady,
-                true => home.pace.next_asking(home.has_readers_of_split()),
-                false => home.pace.next_start(),
-            };
-            self.due.insert(id, start.max(cx.now.steady));
+        let (home, now) = (&self.homes[&id], cx.now.steady);
+        let ready = || home.queues.values().filter(|it| it.is_ready());
+        if home.fencing.is_some() || ready().next().is_none() {
+            return;
         }
+        let start = if home.pace.is_in_wave(now) && ready().any(Queue::needs_rounds) {
+            now
+        } else if ready().all(Queue::needs_rounds) {
+            home.pace.next_asking()
+        } else {
+            home.pace.next_start()
+        };
+        self.due.insert(id, start.max(now));
     }
 
     fn start_round(&mut self, cx: &mut Context, id: KernelId) {
         let most = (cx.config.limits.operations / 4).max(1);
         self.steps.limit_to(most);
         let home = self.homes.get_mut(&id).expect("homes are kept");
-        let (start, is_of_split) = (cx.now.steady, home.has_readers_of_split());
-        let may_ask =
-            std::mem::take(&mut home.joins_wave) || start >= home.pace.next_asking(is_of_split);
+        let (start, is_in_wave) = (cx.now.steady, home.pace.is_in_wave(cx.now.steady));
+        let may_ask = is_in_wave || start >= home.pace.next_asking();
         let takes = |queue: &Queue| queue.is_ready() && (may_ask || queue.hint.is_none());
         let waiting = home.queues.iter_mut().filter(|(_, queue)| takes(queue));
         let mut passes = Vec::from_iter(waiting.map(|(read, queue)| Shared {
@@ -277,8 +286,8 @@ impl CombinedReads {
             cx.tally.passes += 1;
             self.last_round += 1;
             let patience = home.pace.patience(cx.config.timing);
-            let period = home.pace.start_round(start, may_ask && is_of_split);
-            let plan = Plan { start, patience, may_ask, period };
+            home.pace.start_round(start);
+            let plan = Plan { start, patience, may_ask, is_in_wave };
             let round = Round::start((self.last_round, id), passes, plan, &mut self.steps);
             home.fencing = Some(self.last_round);
             self.rounds.insert(self.last_round, round);
@@ -373,12 +382,6 @@ impl CombinedReads {
             cx.tally.combined_reads += readers.len() as u64;
         }
         readers.into_iter().for_each(|reader| reader.answer(cx, home, reply.clone()));
-    }
-}
-
-impl Home {
-    fn has_readers_of_split(&self) -> bool {
-        self.queues.values().any(|it| it.is_ready() && it.hint.is_some())
     }
 }
 

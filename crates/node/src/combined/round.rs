@@ -44,8 +44,8 @@ pub struct Plan {
     pub patience: Duration,
     /// Whether it may ask other kernels.
     pub may_ask: bool,
-    /// What it tells other homes of its wave.
-    pub period: Duration,
+    /// Whether another's fence has stopped the home anyway.
+    pub is_in_wave: bool,
 }
 
 pub struct Round {
@@ -68,10 +68,8 @@ pub struct Round {
     /// Those that it knew of at its moment, and whether each has been proven to have stood then.
     proofs: BTreeMap<(KernelId, Position), Option<bool>>,
     kernels_stopped: usize,
-    met_full: bool,
-    /// The last batch behind which it has stopped each kernel.
-    batches: BTreeMap<KernelId, Position>,
-    has_left_out: bool,
+    /// The last batch behind which it has stopped the home.
+    home_batch: Position,
     /// The steps that this phase waits for, and all that have no reply.
     awaited: usize,
     unanswered: usize,
@@ -105,9 +103,7 @@ impl Round {
             fences: BTreeSet::new(),
             proofs: BTreeMap::new(),
             kernels_stopped: 0,
-            met_full: false,
-            batches: BTreeMap::new(),
-            has_left_out: false,
+            home_batch: Position::default(),
             awaited: 0,
             unanswered: 0,
             bytes: 0,
@@ -149,7 +145,9 @@ impl Round {
     /// Notes a fence that a step has raised.
     pub fn note_fence(&mut self, id: StepId, at: Position, now: Instant) {
         self.began.get_or_insert(now);
-        self.batches.insert(id.kernel, at);
+        if id.kernel == self.home {
+            self.home_batch = at;
+        }
         if let Step::Branch(place) = id.step {
             self.unfenced.remove(&place);
         }
@@ -158,9 +156,9 @@ impl Round {
         }
     }
 
-    /// One of its kernels has more work than it can do.
-    pub fn note_full(&mut self) {
-        self.met_full = true;
+    /// A kernel asks for a rest. If the home does so with its first answer, the round sets off no wave.
+    pub fn note_rest(&mut self) {
+        self.plan.may_ask &= self.plan.is_in_wave || self.began.is_some();
     }
 
     /// Takes the reply to a step.
@@ -173,11 +171,8 @@ impl Round {
         steps: &mut Steps,
     ) {
         self.unanswered -= 1;
-        match &heard {
-            Err(problem) if Overload::Round.is(problem) => self.has_left_out = true,
-            Err(problem) => self.is_refused |= problem.code == Code::Overloaded,
-            Ok(_) => {}
-        }
+        self.is_refused |=
+            heard.as_ref().is_err_and(|it| it.code == Code::Overloaded && !Overload::Round.is(it));
         match (id.step, self.phase) {
             (Step::Check(place), Phase::Fencing) => {
                 (self.awaited, self.unchecked) = (self.awaited - 1, self.unchecked - 1);
@@ -232,12 +227,9 @@ impl Round {
         }
         if self.phase == Phase::Combining && self.awaited == 0 {
             (self.phase, self.bytes) = (Phase::Proving, 0);
-            let (standing, kernels, met_full) =
-                (self.lasted(now), self.kernels_stopped, self.met_full);
-            let checking = now - self.plan.start - standing;
-            let (batches, has_left_out) = (std::mem::take(&mut self.batches), self.has_left_out);
-            let cost = Cost { checking, standing, kernels, met_full, batches, has_left_out };
-            pace.end_round(now, cost, self.lease());
+            let checking = now - self.plan.start - self.lasted(now);
+            let cost = Cost { checking, kernels: self.kernels_stopped, batch: self.home_batch };
+            pace.end_round(now, cost);
         }
         let (phase, home) = (self.phase, self.home);
         let is_spare = |(kernel, _): &(KernelId, _)| match phase {
@@ -342,8 +334,7 @@ impl Round {
         self.awaited += 1;
         // Views that will have no second run need not keep their kernel from its next batch.
         let lease = if self.plan.may_ask { self.lease() } else { Duration::ZERO };
-        let (round, period_us) = (self.number, self.plan.period.as_micros() as u32);
-        self.send(steps, to, query, Freshness::Fenced { round, lease, period_us });
+        self.send(steps, to, query, Freshness::Fenced { round: self.number, lease });
     }
 
     fn send(

@@ -14,12 +14,13 @@ const PATIENCE: Duration = Duration::from_secs(5);
 struct Rig {
     cx: Context,
     reads: CombinedReads,
-    are_full: bool,
+    /// What kernels ask for with their next answers.
+    rests: BTreeMap<KernelId, Duration>,
 }
 
 impl Rig {
     fn new() -> Self {
-        Self { cx: Context::for_tests(), reads: CombinedReads::default(), are_full: false }
+        Self { cx: Context::for_tests(), reads: CombinedReads::default(), rests: BTreeMap::new() }
     }
 
     fn join_at(&mut self, firm: &str, operation: u64) {
@@ -51,7 +52,8 @@ impl Rig {
 
     fn answer(&mut self, step: &StepRead, batch: u64, answer: Answer) {
         assert!(matches!(step.freshness, Freshness::Fenced { .. }));
-        self.reads.hear_fenced(&mut self.cx, step.id, (at(batch), answer), self.are_full);
+        let rest = self.rests.remove(&step.id.kernel).unwrap_or_default();
+        self.reads.hear_fenced(&mut self.cx, step.id, (at(batch), answer), rest);
     }
 
     fn hear(&mut self, step: &StepRead, reply: Reply) {
@@ -126,6 +128,10 @@ impl Rig {
 fn read(firm: &str) -> ViewRead {
     let (actor, view, principal) = (ActorId::new("firm", firm), "cash".into(), "ada".into());
     ViewRead { home: HOME, actor, view, principal, argument: Bytes::new() }
+}
+
+fn ms(count: u64) -> Duration {
+    Duration::from_millis(count)
 }
 
 fn at(batch: u64) -> Position {
@@ -236,15 +242,18 @@ fn a_view_that_a_round_has_no_time_for_comes_first_in_the_next_and_is_refused_in
     assert!(rig.cx.now.wall.0 < 1_000, "{:?}", rig.cx.now.wall);
 }
 
-/// Reads 200 split actors at once. A view takes 1 ms, and a run has time for three. Only the busy kernel has batches to run.
+/// Reads 200 split actors at once. A view takes 1 ms, and a run has time for three. Each kernel runs a batch between two rounds.
 ///
 /// Gives how many are answered, and after how many milliseconds the last has ended.
-fn read_costly_burst(busy: Option<KernelId>) -> (u64, u64) {
+fn read_costly_burst(resting: Option<KernelId>) -> (u64, u64) {
     let mut rig = Rig::new();
     (0..200).for_each(|reader| rig.join_at(&format!("f{reader}"), reader));
     while rig.reads.readers() > 0 {
         for step in rig.next_round() {
-            let batch = if busy == Some(step.id.kernel) { step.id.round } else { 1 };
+            let batch = step.id.round;
+            if matches!(step.id.step, Step::Branch(_) | Step::Combine(..3)) {
+                rig.rests.extend(resting.filter(|it| *it == step.id.kernel).map(|it| (it, ms(15))));
+            }
             match step.id.step {
                 Step::Check(_) => rig.answer(&step, batch, Answer::NeedsBranches(branches())),
                 Step::Branch(_) => rig.answer(&step, batch, Answer::Branch(Bytes::new())),
@@ -263,13 +272,13 @@ fn read_costly_burst(busy: Option<KernelId>) -> (u64, u64) {
 }
 
 #[test]
-fn a_burst_of_costly_views_is_answered_whole_while_no_kernel_has_batches_to_run() {
+fn a_burst_of_costly_views_is_answered_whole_while_no_kernel_asks_for_a_rest() {
     let (answered, ms) = read_costly_burst(None);
     assert!(answered == 200 && ms < 300, "{answered} in {ms} ms");
 }
 
 #[test]
-fn a_burst_of_costly_views_leaves_most_of_the_time_to_any_kernel_that_has_batches_to_run() {
+fn a_burst_of_costly_views_leaves_most_of_the_time_to_any_kernel_that_asks_for_it() {
     for busy in [HOME, KernelId(2)] {
         let (answered, ms) = read_costly_burst(Some(busy));
         assert!(
@@ -280,14 +289,14 @@ fn a_burst_of_costly_views_leaves_most_of_the_time_to_any_kernel_that_has_batche
 }
 
 #[test]
-fn kernels_that_are_full_stand_still_for_a_twentieth_of_the_time_while_other_reads_go_on() {
-    let mut rig = Rig { are_full: true, ..Rig::new() };
+fn rounds_that_ask_wait_for_the_longest_rest_while_other_reads_go_on() {
+    let mut rig = Rig { rests: [(KernelId(0), ms(190)), (KernelId(2), ms(50))].into(), ..Rig::new() };
     rig.join(1);
     rig.serve(&branches(), 10);
     rig.join(2);
     rig.join_at("b", 3);
     let checks = rig.next_round();
-    assert_eq!((checks.len(), rig.cx.now.wall.0), (1, 20));
+    assert_eq!((checks.len(), rig.cx.now.wall.0), (1, 10));
     rig.answer(&checks[0], 7, sum());
     let proofs = rig.poll_after(0);
     rig.finish(&proofs);
@@ -296,14 +305,25 @@ fn kernels_that_are_full_stand_still_for_a_twentieth_of_the_time_while_other_rea
 }
 
 #[test]
-fn one_slow_round_does_not_put_off_the_next() {
+fn a_home_that_others_have_stopped_sets_off_no_wave_until_it_has_rested() {
+    let mut rig = Rig { rests: [(HOME, ms(70))].into(), ..Rig::new() };
+    rig.join(1);
+    rig.serve(&branches(), 10);
+    assert_eq!((rig.replies().len(), rig.cx.now.wall.0), (1, 70 + 10));
+}
+
+#[test]
+fn a_pass_that_a_resting_kernel_refuses_is_made_again_after_that_rest() {
     let mut rig = Rig::new();
-    let ends_ms = [5, 5, 5, 24, 5].map(|lasts_ms| {
-        rig.join(1);
-        rig.serve(&branches(), lasts_ms);
-        rig.cx.now.wall.0
-    });
-    assert_eq!(ends_ms, [5, 25 + 5, 50 + 5, 75 + 24, 104 + 5]);
+    rig.join(1);
+    let steps = rig.check(&branches());
+    rig.reads.hear_resting(&mut rig.cx, steps[0].id, ms(600));
+    let lifts = rig.answer_branches(&steps[1..]);
+    rig.finish(&lifts);
+    rig.poll_after(400);
+    rig.reads.hear_wave(&rig.cx, HOME);
+    rig.serve(&branches(), 0);
+    assert!(matches!(rig.replies()[..], [(1, Reply::Combined(_))]) && rig.cx.now.wall.0 == 600);
 }
 
 #[test]
@@ -349,26 +369,23 @@ fn a_round_asks_each_root_once_however_many_actors_are_read() {
 }
 
 #[test]
-fn rounds_of_split_actors_start_with_another_homes_or_a_period_after_it() {
-    let (mut rig, period) = (Rig::new(), Duration::from_millis(50));
-    let mut start_ms = |wave_after_ms: Option<u64>, is_waiting: bool| {
-        if is_waiting {
+fn rounds_that_ask_start_with_another_homes_once_half_of_the_rest_is_over() {
+    for wanted in [branches(), roots(&[0, 2])] {
+        let mut rig = Rig::new();
+        let mut rest_before_round_ms = |wave_after_ms: Option<u64>| {
+            let last = rig.cx.now.wall.0;
             rig.join(1);
-        }
-        if let Some(ms) = wave_after_ms {
-            assert!(rig.poll_after(ms).is_empty());
-            rig.reads.hear_wave(&rig.cx, HOME, period);
-        }
-        if !is_waiting {
-            rig.join(1);
-        }
-        rig.serve(&branches(), 10);
-        rig.cx.now.wall.0 - 10
-    };
-    assert_eq!([start_ms(None, true), start_ms(None, true)], [0, 50], "the kernels get a rest");
-    assert_eq!(start_ms(Some(2), true), 100, "that fence is of its own wave");
-    assert_eq!(start_ms(Some(22), true), 132);
-    assert_eq!(start_ms(Some(22), false), 164 + 50);
+            if let Some(ms) = wave_after_ms {
+                assert!(rig.poll_after(ms).is_empty());
+                rig.reads.hear_wave(&rig.cx, HOME);
+            }
+            rig.rests.insert(KernelId(2), ms(40));
+            rig.serve(&wanted, 10);
+            rig.cx.now.wall.0 - 10 - last
+        };
+        rest_before_round_ms(None);
+        assert_eq!([None, Some(2), Some(22)].map(rest_before_round_ms), [40, 40, 22]);
+    }
 }
 
 #[test]

@@ -8,6 +8,9 @@
 //!
 //! Fences also fall with their leader, or once a batch waits and their leases have run out. The reader learns of that when
 //! it comes to lift its own, and starts again. So no clock bears on an answer.
+//!
+//! Only this kernel knows what all readers together cost it, so **it bounds the share of the time for which its batches wait.**
+//! Each standstill earns it a rest. Every answer says how much of that is left, and readers keep away for so long.
 
 use std::time::Duration;
 
@@ -17,10 +20,16 @@ use super::leader::intake::Origin;
 use crate::timing::FENCE_FORGOTTEN_AFTER;
 use crate::{Instant, NodeId};
 
-/// A kernel stands still for half of the time at most, beyond a burst of this length.
-const BURST: Duration = Duration::from_millis(300);
-/// The longest that new fences are refused to make up for it.
-const REST_MAX: Duration = Duration::from_millis(500);
+/// Batches wait behind fences for one part of the time in so many.
+const PARTS: u32 = 5;
+/// The same if the kernel has more work than it can do, so that such time is lost.
+const PARTS_WHEN_FULL: u32 = 10;
+/// It asks for no rest until it has earned this much, so one slow round puts off no other.
+const BURST: Duration = Duration::from_millis(250);
+/// While it needs more rest than this, it lets no standstill begin.
+const REST_BEFORE_REFUSING: Duration = Duration::from_millis(500);
+/// A standstill that would earn more has met an outage.
+const REST_MAX: Duration = Duration::from_secs(1);
 
 /// Names a round among those of all doors.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -55,16 +64,33 @@ pub struct Fences {
     standing: Vec<Fence>,
     /// Since when a batch has waited behind them.
     held_since: Option<Instant>,
-    /// When the kernel will have been free for as long as it was held.
+    /// When the standstills that have ended will have had no more than their share of the time.
     rested_at: Instant,
+    is_full: bool,
     /// The end of the last lease. Until then a batch also waits for the questions of fences that have been lifted.
     leased_until: Instant,
 }
 
 impl Fences {
-    /// Whether batches have lately waited so long that the kernel is not to be stopped anew.
-    pub fn need_rest(&self, now: Instant) -> bool {
-        self.standing.is_empty() && self.rested_at > now + BURST
+    /// Notes whether the kernel has more work than it can do.
+    pub fn set_full(&mut self, is_full: bool) {
+        self.is_full = is_full;
+    }
+
+    /// For how long readers are to keep away, if the present standstill ends now.
+    pub fn rest(&self, now: Instant) -> Duration {
+        self.rested_at(now) - (now + BURST)
+    }
+
+    /// Whether the kernel is not to be stopped anew. One more fence beside those that stand costs it little.
+    pub fn refuse(&self, now: Instant) -> bool {
+        self.standing.is_empty() && self.rest(now) > REST_BEFORE_REFUSING
+    }
+
+    fn rested_at(&self, now: Instant) -> Instant {
+        let Some(since) = self.held_since else { return self.rested_at };
+        let parts = if self.is_full { PARTS_WHEN_FULL } else { PARTS };
+        (self.rested_at.max(since) + (now - since) * parts).min(now + BURST + REST_MAX)
     }
 
     /// Raises a fence behind the last batch that has begun to run.
@@ -94,11 +120,13 @@ impl Fences {
             return false;
         }
         self.standing.clear();
-        if let Some(since) = self.held_since.take() {
-            let rested_at = self.rested_at.max(since) + (now - since) * 2;
-            self.rested_at = rested_at.min(now + BURST + REST_MAX);
-        }
         true
+    }
+
+    /// The kernel is free for its next batch. Gives how long that has waited behind fences, and for their views.
+    pub fn end_standstill(&mut self, now: Instant) -> Duration {
+        self.rested_at = self.rested_at(now);
+        self.held_since.take().map_or(Duration::ZERO, |since| now - since)
     }
 
     /// When the batch that waits will run at the latest.
@@ -163,17 +191,38 @@ mod tests {
         assert!(fences.let_run(at(60), || false) && !fences.lift(reader(2), BATCH));
     }
 
+    /// Has a batch wait behind one fence.
+    fn hold(fences: &mut Fences, began_ms: u64, ended_ms: u64) {
+        raise(fences, 1, began_ms);
+        assert!(!fences.let_run(at(began_ms), || false) && fences.lift(reader(1), BATCH));
+        assert!(fences.let_run(at(ended_ms), || false));
+        fences.end_standstill(at(ended_ms));
+    }
+
     #[test]
-    fn a_kernel_gets_a_rest_if_it_is_held_for_over_half_of_the_time() {
-        let needs_rest = |held_ms| {
-            let mut fences = Fences::default();
-            for began_ms in (0..6_000).step_by(50) {
-                raise(&mut fences, 1, began_ms);
-                assert!(!fences.let_run(at(began_ms), || false) && fences.lift(reader(1), BATCH));
-                assert!(fences.let_run(at(began_ms + held_ms), || false));
+    fn batches_wait_for_their_share_of_the_time_whether_or_not_readers_keep_away() {
+        for (is_full, parts) in [(false, PARTS), (true, PARTS_WHEN_FULL)] {
+            for keep_away in [false, true] {
+                let (mut fences, mut held_ms) = (Fences { is_full, ..Fences::default() }, 0);
+                for ms in (0..100_000).step_by(10) {
+                    if !fences.refuse(at(ms)) && (!keep_away || fences.rest(at(ms)).is_zero()) {
+                        hold(&mut fences, ms, ms + 10);
+                        held_ms += 10;
+                    }
+                }
+                assert!((99_000..=101_000).contains(&(held_ms * parts)), "{held_ms} ms");
             }
-            [6_000, 6_500].map(|ms| fences.need_rest(at(ms)))
-        };
-        assert_eq!([25, 35].map(needs_rest), [[false, false], [true, false]]);
+        }
+    }
+
+    #[test]
+    fn fences_that_hold_no_batch_and_one_that_meets_an_outage_cost_readers_no_rest() {
+        let mut fences = Fences::default();
+        for ms in 0..1_000 {
+            raise(&mut fences, 1, ms);
+            assert!(fences.rest(at(ms + 1)).is_zero() && fences.lift(reader(1), BATCH));
+        }
+        hold(&mut fences, 1_000, 1_050);
+        assert!(fences.rest(at(1_050)).is_zero());
     }
 }

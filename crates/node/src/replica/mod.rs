@@ -533,6 +533,9 @@ impl Replica {
         if waits || !self.executor.is_idle() {
             return;
         }
+        if let Some(lead) = self.role.lead_mut().filter(|_| !is_fenced) {
+            cx.tally.fenced += lead.fences.end_standstill(cx.now.steady);
+        }
         let most = match is_fenced || self.keeper.is_backed_up() {
             true => 0,
             false if self.role.is_leader() && !self.is_behind() => BATCHES_A_LEADERS_RUN,

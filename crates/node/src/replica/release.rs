@@ -22,12 +22,8 @@ impl Replica {
         match self.own_entry(batch).zip(self.role.lead_mut()) {
             Some((at, lead)) => {
                 wish.into_iter().for_each(|wish| lead.fences.raise(*wish, batch, cx.now.steady));
-                let is_full = lead.intake.is_full(cx.now.steady);
-                self.send_answer(cx, origin, answer, |answer| Response::Fenced {
-                    at,
-                    answer,
-                    is_full,
-                });
+                let rest = lead.fences.rest(cx.now.steady).into();
+                self.send_answer(cx, origin, answer, |answer| Response::Fenced { at, answer, rest });
             }
             None => self.respond(cx, origin, Response::LostTrack),
         }

@@ -233,9 +233,13 @@ impl Replica {
                 lead.intake.hold_for(hold, since, &cx.config.limits);
                 lead.reads.push(query, origin);
             }
-            Operation::Read(query, Freshness::Fenced { round, lease, .. }) => {
-                if lead.fences.need_rest(since) {
-                    return Err(self.overloaded(cx, Overload::Sender));
+            Operation::Read(query, Freshness::Fenced { round, lease }) => {
+                lead.fences.set_full(lead.intake.is_full(since));
+                if !lease.is_zero() && lead.fences.refuse(since) {
+                    let rest = lead.fences.rest(since).into();
+                    cx.remark(self.id, Remark::Overloaded);
+                    self.respond(cx, origin, Response::Resting(rest));
+                    return Ok(());
                 }
                 let lease = lease.min(cx.config.timing.longest_lease());
                 let wish = Wish { reader: Reader::new(origin, round), lease };

@@ -66,7 +66,7 @@ fn calls_and_other_readers_do_not_wait_for_a_burst_of_costly_views() {
 #[test]
 fn the_costly_views_of_one_round_do_not_all_run_behind_its_fence() {
     let mut group = with_puppets(Limits::default());
-    burst(&mut group, Freshness::Fenced { round: 1, lease: Duration::from_secs(1), period_us: 0 });
+    burst(&mut group, Freshness::Fenced { round: 1, lease: Duration::from_secs(1) });
     group.pass(Duration::from_millis(10));
     let is_left_out = |it: &&Reply| matches!(it, Reply::Refused(why) if Overload::Round.is(why));
     assert_eq!(group.replies.iter().filter(is_left_out).count(), usize::from(BURST) - 1);

@@ -7,6 +7,7 @@ mod gaps;
 mod keys_on_disk;
 mod links;
 mod outages;
+mod readers;
 mod retractions;
 mod sites;
 mod sleepers;

@@ -1,0 +1,181 @@
+//! What the fences of many homes cost a kernel, and what their readers wait.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use crank_kernel::KernelId;
+use crank_node::{Freshness, NodeId, Operation, Reply, Ticket};
+use serde_json::{Value, json};
+
+use super::{Node, PATIENCE, Stage, call, world};
+use crate::shape::ms;
+use crate::{App, Call, Chance, Optimize, Shape};
+
+/// Each kernel has a node to itself, and is the home of some firms. Their contracts are on any kernel.
+struct Exchange {
+    stage: Stage,
+    chance: Chance,
+    firms: Vec<String>,
+    contracts: Vec<String>,
+    /// When each was sent, and whether it is a read.
+    open: BTreeMap<Ticket, (Duration, bool)>,
+}
+
+#[derive(Debug, Default)]
+struct Figures {
+    /// The share of the time for which batches waited behind fences, at the kernel where that is highest.
+    fenced: f64,
+    settled: usize,
+    reads: usize,
+    failed_reads: usize,
+    read_p99: Duration,
+}
+
+impl Exchange {
+    /// The first firms are split.
+    fn open(kernels: u32, firms: usize, split: usize) -> Self {
+        let app = App::new(crank_forge::app("tidewater"), Optimize::None).abridged();
+        let world = world(&app, Shape::new(1, 1, 1));
+        let mut stage = Stage { app, world, backups: BTreeMap::new(), keys: 0 };
+        stage.found(Shape { encodes: false, ..Shape::new(kernels.into(), kernels, 1) });
+        let firms = Vec::from_iter((0..firms).map(|it| format!("f{it}")));
+        let (chance, open) = (Chance::new(1), BTreeMap::new());
+        let mut exchange = Self { stage, chance, firms: firms.clone(), contracts: vec![], open };
+        let opening = json!({"cash": 1_000_000_000, "holdings": {"ACME": 1_000_000_000}});
+        exchange.all(firms.iter().map(|it| call(&format!("firm/{it}"), "open", opening.clone())));
+        let splits = firms[..split].iter();
+        exchange.all(splits.map(|it| call(&format!("firm/{it}"), "split", Value::Null)));
+        let contracts = Vec::from_iter((0..4 * firms.len()).map(|it| format!("contract/c{it}")));
+        let openings = Vec::from_iter(contracts.iter().map(|contract| {
+            let [buyer, seller] = [(); 2].map(|()| &firms[exchange.chance.index(firms.len())]);
+            call(contract, "open", json!({"buyer": buyer, "seller": seller, "symbol": "ACME"}))
+        }));
+        exchange.all(openings.into_iter());
+        exchange.stage.wait(ms(500));
+        Self { contracts, ..exchange }
+    }
+
+    fn all(&mut self, calls: impl Iterator<Item = Call>) {
+        for call in calls {
+            assert!(self.stage.call(Node(NodeId(1)), call, None).ends_with("done"));
+        }
+    }
+
+    fn set_pace(&mut self, estimates: u32) {
+        let world = &mut self.stage.world;
+        world.shape.node_ids().for_each(|it| world.machine(it).pace.run_estimates = estimates);
+    }
+
+    fn ask(&mut self, is_read: bool) {
+        let call = if is_read {
+            let firm = &self.firms[self.chance.index(self.firms.len())];
+            call(&format!("firm/{firm}"), "cash", Value::Null)
+        } else {
+            let contract = &self.contracts[self.chance.index(self.contracts.len())];
+            call(contract, "settle", json!({"qty": 1, "price": 1}))
+        };
+        let kernel = self.stage.home(&call);
+        let operation = match is_read {
+            true => Operation::Read(call.view(), Freshness::Linearizable),
+            false => self.stage.operation(call, None),
+        };
+        let world = &mut self.stage.world;
+        let node = world.shape.placement.group(kernel)[0];
+        let ticket = world.ask(node, kernel, operation, PATIENCE).expect("every node is up");
+        self.open.insert(ticket, (world.now(), is_read));
+    }
+
+    fn fenced(&self) -> Vec<Duration> {
+        let processes = self.stage.world.machines.values().flat_map(|it| &it.process);
+        processes.map(|it| it.node.of(KernelId(0)).tally().fenced).collect()
+    }
+
+    /// Keeps so many trades open, beside so many reads a second.
+    fn run(&mut self, trades: usize, reads_per_s: u32, span: Duration) -> Figures {
+        let (start, before) = (self.stage.world.now(), self.fenced());
+        let (mut figures, mut waits, mut asked) = (Figures::default(), Vec::new(), 0);
+        while self.stage.world.now() < start + span {
+            (self.open.values().filter(|it| !it.1).count()..trades).for_each(|_| self.ask(false));
+            while asked < ((self.stage.world.now() - start) * reads_per_s).as_secs() {
+                self.ask(true);
+                asked += 1;
+            }
+            let until = self.stage.world.now() + ms(1);
+            while let Some((ticket, reply)) = self.stage.world.advance(until) {
+                let (sent, is_read) = self.open.remove(&ticket).expect("it was asked");
+                match reply {
+                    Some(Reply::Finished(_)) => figures.settled += 1,
+                    Some(Reply::Read(..) | Reply::Combined(_)) => {
+                        waits.push(self.stage.world.now() - sent)
+                    }
+                    _ => figures.failed_reads += usize::from(is_read),
+                }
+            }
+        }
+        let fenced = self.fenced().into_iter().zip(before).map(|(now, before)| now - before);
+        waits.sort();
+        Figures {
+            fenced: fenced.max().expect("there are nodes").div_duration_f64(span),
+            reads: waits.len(),
+            read_p99: waits.get(waits.len() * 99 / 100).copied().unwrap_or_default(),
+            ..figures
+        }
+    }
+}
+
+#[test]
+fn experiment() {
+    let get = |name: &str, or: u32| std::env::var(name).map_or(or, |it| it.parse().unwrap());
+    let kernels = get("K", 64);
+    let mut exchange = Exchange::open(kernels, (kernels * get("F", 4)) as usize, get("S", 0) as usize);
+    exchange.set_pace(get("P", 100));
+    let trades = (kernels * get("T", 32)) as usize;
+    for reads in [0, 0, get("R", 30), get("R", 30), get("R", 30)] {
+        let began = std::time::Instant::now();
+        let figures = exchange.run(trades, reads * kernels, ms(get("MS", 1000).into()));
+        let full = exchange.stage.world.machines.values().flat_map(|it| it.statuses()).filter(|it| it.overload.is_some()).count();
+        println!("{figures:?} full {full} {:?}", began.elapsed());
+    }
+}
+
+#[test]
+fn hotexp() {
+    let get = |name: &str, or: u32| std::env::var(name).map_or(or, |it| it.parse().unwrap());
+    let mut exchange = Exchange::open(4, 0, 0);
+    let mut chance = Chance::new(get("SEED", 0).into());
+    let (count, rate, firms) = (get("C", 30) as usize, get("RATE", 1800), get("F", 40) as usize);
+    let mut side = |chance: &mut Chance| if chance.one_in(6) { 0 } else if chance.odds(0.4) { 1 + chance.index(4) } else { 5 + chance.index(firms - 5) };
+    let pairs = Vec::from_iter((0..count).map(|_| loop { let it = [side(&mut chance), side(&mut chance)]; if it[0] != it[1] { break it } }));
+    let trades = Vec::from_iter((0..rate * get("SECS", 4)).map(|_| (chance.index(count), chance.between(1..=100), chance.between(1..=100))));
+    let mut funds = vec![[0, 0]; firms];
+    for &(contract, qty, price) in &trades {
+        funds[pairs[contract][0]][0] += qty * price;
+        funds[pairs[contract][1]][1] += qty;
+    }
+    exchange.all(funds.iter().enumerate().map(|(it, [cash, shares])| call(&format!("firm/f{it}"), "open", json!({"cash": cash, "holdings": {"ACME": shares}}))));
+    exchange.all(pairs.iter().enumerate().map(|(it, [buyer, seller])| call(&format!("contract/c{it}"), "open", json!({"buyer": format!("f{buyer}"), "seller": format!("f{seller}"), "symbol": "ACME"}))));
+    let (mut open, mut longest) = (BTreeMap::new(), vec![Duration::ZERO; count]);
+    let stage = &mut exchange.stage;
+    let ids = Vec::from_iter(stage.world.shape.node_ids());
+    for &a in &ids { for &b in &ids { stage.world.network.delays.insert((a, b), ms(get("D", 8).into())); } }
+    let mut trades = trades.into_iter();
+    loop {
+        let next = trades.next();
+        if let Some((contract, qty, price)) = next {
+            let call = call(&format!("contract/c{contract}"), "settle", json!({"qty": qty, "price": price}));
+            let (kernel, operation) = (stage.home(&call), stage.operation(call, None));
+            let node = stage.world.shape.placement.group(kernel)[0];
+            open.insert(stage.world.ask(node, kernel, operation, PATIENCE * 4).unwrap(), (contract, stage.world.now()));
+        } else if open.is_empty() { break }
+        let until = stage.world.now() + ms(1000) / rate;
+        while let Some((ticket, _)) = stage.world.advance(until) {
+            let (contract, sent) = open.remove(&ticket).unwrap();
+            longest[contract] = longest[contract].max(stage.world.now() - sent);
+        }
+    }
+    println!("longest {:?}", longest.iter().max());
+    for (it, wait) in longest.iter().enumerate().filter(|it| *it.1 > ms(700)) {
+        let home = |name: String| stage.home(&call(&name, "", Value::Null)).0;
+        println!("c{it} on {} of {:?} on {:?}: {wait:?}", home(format!("contract/c{it}")), pairs[it], pairs[it].map(|it| home(format!("firm/f{it}"))));
+    }
+}
