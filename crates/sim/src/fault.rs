@@ -100,6 +100,8 @@ pub enum Fault {
     Switch,
     /// In the end an operator stops each site that the list calls safe, while other faults last. Standbys are then promoted.
     Drill,
+    /// In the end one kernel runs nothing for a long time, while calls that need it keep coming beside calls that do not.
+    DeadKernel,
 }
 
 /// A set of kinds of fault.
@@ -128,7 +130,7 @@ impl Fault {
         };
         // Another draw would change what every seed means, so the simulator adds these itself.
         let is_added =
-            |it: &Self| matches!(it, Self::OldMajority | Self::Site | Self::Switch | Self::Drill);
+            |it: &Self| matches!(it, Self::OldMajority | Self::Site | Self::Switch | Self::Drill | Self::DeadKernel);
         let drawn = Self::all().into_iter().filter(|it| !is_added(it));
         drawn.filter(|&fault| chance.odds(odds(fault))).collect()
     }

@@ -56,6 +56,6 @@ pub use shape::{Pace, Shape};
 pub use simulator::{Report, Simulator};
 pub use sweep::Sweep;
 pub use trace::Tracing;
-pub use workload::{Action, Aftermath, Call, Ended, Reading, Times, Workload};
+pub use workload::{Action, Aftermath, Call, Ended, OutageCalls, Reading, Times, Workload};
 pub use world::Recovered;
 pub use world::{Death, Disk, Server, World};

@@ -24,6 +24,7 @@ const OF_SITES: [&str; 5] = [
     "simulator.site_was_needed",
     "simulator.worked_without_site",
     "simulator.standbys_promoted",
+    "simulator.worked_beside_dead_kernel",
 ];
 
 /// The situations that the simulator itself looks out for. Nodes and archives have their remarks.
@@ -102,6 +103,7 @@ pub(crate) enum Probe {
     SiteWasNeeded,
     WorkedWithoutSite,
     StandbysPromoted,
+    WorkedBesideDeadKernel,
 }
 
 /// Where a probe is.

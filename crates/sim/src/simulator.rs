@@ -1,5 +1,6 @@
 //! The course of one seed: set up, storm, heal, siege, rest, surge, audit.
 
+mod dead_kernel;
 mod drill;
 
 use std::time::Duration;
@@ -204,6 +205,9 @@ impl Run {
         }
         if self.nemesis.has(Fault::Drill) {
             self.drill(storm);
+        }
+        if self.nemesis.has(Fault::DeadKernel) {
+            self.outlast_dead_kernel();
         }
     }
 

@@ -34,6 +34,11 @@ pub trait Workload {
         false
     }
 
+    /// Calls on actors of their own, for a time in which one kernel is down. They never fail, however often they are made.
+    fn calls_for_outage(&self, _: &mut Chance) -> OutageCalls {
+        OutageCalls::default()
+    }
+
     /// Panics unless all is well, once the cluster has healed and come to rest.
     fn check(&self, aftermath: &Aftermath<'_>);
 
@@ -50,6 +55,15 @@ pub struct Call {
     pub method: String,
     /// The argument. Null if there is none.
     pub argument: Value,
+}
+
+/// See [`Workload::calls_for_outage`].
+#[derive(Default)]
+pub struct OutageCalls {
+    /// These are made first.
+    pub set_up: Vec<Call>,
+    /// Each with all the other actors that it needs.
+    pub calls: Vec<(Call, Vec<ActorId>)>,
 }
 
 /// One thing that a client does.

@@ -45,6 +45,12 @@ fn standbys_are_replaced_switched_to_and_promoted_whatever_fails() {
 }
 
 #[test]
+fn what_waits_for_a_dead_kernel_is_bounded_and_nothing_else_waits() {
+    let simulator = Simulator { forced: [Fault::DeadKernel].into(), ..SIMULATOR.clone() };
+    assert_pass_and_reach(&simulator, 0..30, &["worked_beside_dead_kernel"]);
+}
+
+#[test]
 fn sagas_leave_nothing_when_they_fail_whichever_version_runs() {
     let simulator = Simulator::new(sagas::app(Optimize::None), sagas::workloads);
     let sweep = simulator.sweep(0..60, 2, 1, |_| {});

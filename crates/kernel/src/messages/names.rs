@@ -6,7 +6,7 @@ use crank_abi::Address;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-/// A set of actors' names with one bit, by hash, for each. It may seem to have others too.
+/// A set of names, of actors or of locks, with one bit, by hash, for each. It may seem to have others too.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct Names(u64);
 
@@ -23,7 +23,11 @@ pub(crate) struct EventNames {
 
 impl Names {
     pub fn of(Address { actor_type, id }: Address<'_>) -> Self {
-        Self(1 << (xxh3_64_with_seed(id.as_bytes(), xxh3_64(actor_type.as_bytes())) % 64))
+        Self::of_hash(xxh3_64_with_seed(id.as_bytes(), xxh3_64(actor_type.as_bytes())))
+    }
+
+    pub fn of_hash(hash: u64) -> Self {
+        Self(1 << (hash % 64))
     }
 
     #[inline(always)]

@@ -168,6 +168,8 @@ pub(crate) struct Thread {
     /// The most that a method has asked for which one with no mark has forwarded to. It counts if it is more than the terms give.
     pub fuel_factor: u8,
     pub events: EventNames,
+    /// The locks that it takes to write even when it reads, as earlier attempts have taught it.
+    pub rewrites: Names,
 }
 
 /// On which kernels handlers have read [the time](crate::crank::txn::time).
@@ -368,6 +370,8 @@ pub(crate) enum Setback {
     Checked(Option<Time>),
     /// It destroys these actors, and other kernels have [events](crate::crank::txn::events) for them.
     Destroys(Names),
+    /// It writes what it has read under this lock before a call, and an older transaction has read that too.
+    Rewrites(Names),
 }
 
 impl Setback {
@@ -513,6 +517,7 @@ impl fmt::Display for Setback {
             Self::StandsStill(_) => "it may be cancelled",
             Self::Checked(_) => "it has checked whether its deadline was extended",
             Self::Destroys(_) => "it destroys the recipient of one of its events",
+            Self::Rewrites(_) => "it writes what an older transaction has read too",
         })
     }
 }

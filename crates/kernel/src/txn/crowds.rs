@@ -73,6 +73,11 @@ impl Crowds {
 }
 
 impl Crowd {
+    /// Whether transactions have ever queued at its locks.
+    pub fn has_gathered(&self) -> bool {
+        self.until > Time(0)
+    }
+
     pub fn is_crowded(&self, now: Time) -> bool {
         now < self.until
     }

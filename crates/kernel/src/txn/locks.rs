@@ -14,6 +14,7 @@ use crate::actors::ActorName;
 use crate::api::slots::Slots;
 use crate::collections::lookup::Lookup;
 use crate::messages::message::{Lane, Sender};
+use crate::messages::names::Names;
 use crate::messages::txn::{LogicalTime, TxnId};
 use crate::txn::holders::Holders;
 use crate::txn::record::Kernels;
@@ -102,6 +103,16 @@ impl Lock {
 
     pub fn is_of_data(self) -> bool {
         self.0 & Self::OF_DATA != 0
+    }
+
+    pub fn name(self) -> Names {
+        Names::of_hash(self.0)
+    }
+
+    /// Whether it is a lock of data, and seems to be one of these.
+    #[inline(always)]
+    pub fn is_among(self, names: Names) -> bool {
+        !(names & self.name()).is_empty() && self.is_of_data()
     }
 
     /// It is never held. A record notes with it that it has flushed this kernel.

@@ -101,6 +101,9 @@ pub(crate) struct Root {
     /// The actors whose [events](crate::crank::txn::events) are published on their own kernels.
     #[serde(deserialize_with = "format_7::added")]
     pub redirected: Names,
+    /// The locks that its attempts take to write even when they read.
+    #[serde(deserialize_with = "format_7::added")]
+    pub rewrites: Names,
 }
 
 /// How a root makes one lane wait for another.
@@ -367,6 +370,7 @@ impl Root {
             behind: None,
             extensions: None,
             redirected: Names::default(),
+            rewrites: Names::default(),
         }
     }
 

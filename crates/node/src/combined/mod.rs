@@ -180,6 +180,8 @@ impl CombinedReads {
     /// A step has ended without a fence, since its kernel needs this rest first.
     pub fn hear_resting(&mut self, cx: &mut Context, id: StepId, rest: Duration) {
         self.note_rest(cx, id, rest);
+        let home = self.rounds.get(&id.round).and_then(|it| self.homes.get_mut(&it.home()));
+        home.into_iter().for_each(|home| home.pace.note_bar(cx.now.steady, rest));
         self.end_step(cx, id, Err(Overload::Sender.into()));
     }
 

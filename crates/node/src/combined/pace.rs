@@ -44,6 +44,8 @@ pub struct Pace {
     /// When the last round ended that asked other kernels, and when every kernel that has answered will have rested.
     asked_at: Instant,
     rested_at: Instant,
+    /// It joins no wave before this, since a kernel has refused its last round.
+    barred_until: Instant,
     /// Until when a round may join the last wave.
     wave_ends: Instant,
     /// How many rounds in a row were refused for load.
@@ -69,10 +71,7 @@ impl Pace {
 
     /// Another home's fence has come. Says whether that begins a wave for this one, which takes half of its rest.
     pub fn hear_wave(&mut self, now: Instant) -> bool {
-        let may_join = match self.refusals {
-            0 => now - self.asked_at >= self.rested_at - now,
-            _ => now >= self.next_asking(),
-        };
+        let may_join = now >= self.barred_until && now - self.asked_at >= self.rested_at - now;
         let is_new = may_join && !self.is_in_wave(now);
         if may_join {
             self.wave_ends = now + WAVE;
@@ -83,6 +82,11 @@ impl Pace {
     /// A kernel asks not to be stopped again before then.
     pub fn note_rest(&mut self, until: Instant) {
         self.rested_at = self.rested_at.max(until);
+    }
+
+    /// A kernel has refused a fence, and needs this rest. Half of it is enough for the next.
+    pub fn note_bar(&mut self, now: Instant, rest: Duration) {
+        self.barred_until = self.barred_until.max(now + rest / 2);
     }
 
     pub fn start_round(&mut self, now: Instant) {
@@ -128,6 +132,7 @@ impl Pace {
         self.refusals = if is_refused { self.refusals.saturating_add(1) } else { 0 };
         if is_refused {
             self.next_start = now + FIRST_PAUSE * (1 << self.refusals.min(PAUSES_MAX)) / 2;
+            self.barred_until = self.barred_until.max(self.next_start);
         }
         self.refusals <= PAUSES_MAX
     }

@@ -313,17 +313,19 @@ fn a_home_that_others_have_stopped_sets_off_no_wave_until_it_has_rested() {
 }
 
 #[test]
-fn a_pass_that_a_resting_kernel_refuses_is_made_again_after_that_rest() {
+fn a_pass_that_a_resting_kernel_refuses_joins_no_wave_for_half_of_that_rest() {
     let mut rig = Rig::new();
     rig.join(1);
     let steps = rig.check(&branches());
     rig.reads.hear_resting(&mut rig.cx, steps[0].id, ms(600));
     let lifts = rig.answer_branches(&steps[1..]);
     rig.finish(&lifts);
-    rig.poll_after(400);
-    rig.reads.hear_wave(&rig.cx, HOME);
+    for ms in [290, 20] {
+        assert!(rig.poll_after(ms).is_empty());
+        rig.reads.hear_wave(&rig.cx, HOME);
+    }
     rig.serve(&branches(), 0);
-    assert!(matches!(rig.replies()[..], [(1, Reply::Combined(_))]) && rig.cx.now.wall.0 == 600);
+    assert!(matches!(rig.replies()[..], [(1, Reply::Combined(_))]) && rig.cx.now.wall.0 == 310);
 }
 
 #[test]
@@ -458,7 +460,7 @@ fn a_late_answer_has_its_fence_lifted_and_the_next_round_waits_longer() {
     let steps = rig.check(&roots(&[2]));
     assert_eq!(lifted(&rig.poll_after(40)), [(1, 20)]);
     rig.answer(&steps[0], 9, Answer::Branch(Bytes::new()));
-    assert_eq!(lifted(&rig.poll_after(0)), [(2, 9)]);
+    assert_eq!(lifted(&rig.reads.steps.take_unsent()), [(2, 9)]);
     rig.serve(&roots(&[2]), 40);
     assert!(matches!(rig.replies()[..], [(1, Reply::Combined(_))]));
 }

@@ -159,6 +159,10 @@ impl Clients {
         (0..actions).for_each(|n| self.agenda.add(world.now() + span * n / actions, Errand::Begin));
     }
 
+    pub fn workloads(&self) -> impl Iterator<Item = &dyn Workload> {
+        self.workloads.iter().map(|it| &*it.workload)
+    }
+
     /// Gives up on all that is planned or under way.
     pub fn abandon(&mut self) {
         (self.agenda, self.rollout) = (Agenda::new(), Rollout::default());

@@ -7,7 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use crank_kernel::{
     ActorId, Answer, Attempt, Batch, BatchIndex, Command, Delivery, Event, Fetch, Finished, Hash,
-    Input, Kernel, KernelId, Key, Notice, Packet, Query, Request, RequestId, Role, RootSum,
+    Input, Kernel, KernelId, Key, Notice, Packet, Pressure, Query, Quotas, Request, RequestId, Role, RootSum,
     StreamPosition, Time,
 };
 use crank_node::NodeId;
@@ -96,6 +96,7 @@ pub(crate) struct Replay {
     admitted: BTreeMap<Scope, Vec<Admission>>,
     scopes: BTreeMap<RequestId, Scope>,
     key_window_ms: u64,
+    quotas: Quotas,
     checkpoint_bytes: u64,
     /// The size of the batches since the last checkpoint. None counts for more than `checkpoint_bytes`.
     bytes_since_checkpoint: u64,
@@ -131,6 +132,7 @@ impl Replay {
             admitted: BTreeMap::new(),
             scopes: BTreeMap::new(),
             key_window_ms: settings.key_window_ms,
+            quotas: settings.quotas,
             checkpoint_bytes: limits.checkpoint_bytes,
             bytes_since_checkpoint: 0,
             finished: BTreeMap::new(),
@@ -159,6 +161,9 @@ impl Replay {
         self.history.push(Recorded { index, batch: bytes.clone(), hash });
         self.check_checkpoint_comes(bytes.len() as u64, batch.checkpoint || is_inherited);
         self.check_parked(probes);
+        if !is_inherited {
+            self.check_backlogs(outputs.pressure);
+        }
         self.root = batch.checkpoint.then(|| {
             self.twin.restore(self.kernel.checkpoint().seal(&mut self.sum), &self.kernel);
             self.sum.root()
@@ -200,6 +205,15 @@ impl Replay {
         if is_checkpoint {
             self.bytes_since_checkpoint = 0;
         }
+    }
+
+    /// An operator only lowers the quotas that a kernel was born with.
+    fn check_backlogs(&self, Pressure { queued_requests, .. }: Pressure) {
+        let (id, batch, most) = (self.id, self.batch(), self.quotas.kernel_backlog);
+        assert!(
+            queued_requests <= most,
+            "batch {batch} of kernel {id} leaves {queued_requests} requests waiting, of {most} that may"
+        );
     }
 
     /// A vat is woken as its messages go, so one that is parked with none waiting would stay so.

@@ -4,6 +4,7 @@
 mod delays;
 mod demotions;
 mod gaps;
+mod hot_contracts;
 mod keys_on_disk;
 mod links;
 mod outages;

@@ -139,43 +139,11 @@ fn experiment() {
 }
 
 #[test]
-fn hotexp() {
-    let get = |name: &str, or: u32| std::env::var(name).map_or(or, |it| it.parse().unwrap());
-    let mut exchange = Exchange::open(4, 0, 0);
-    let mut chance = Chance::new(get("SEED", 0).into());
-    let (count, rate, firms) = (get("C", 30) as usize, get("RATE", 1800), get("F", 40) as usize);
-    let mut side = |chance: &mut Chance| if chance.one_in(6) { 0 } else if chance.odds(0.4) { 1 + chance.index(4) } else { 5 + chance.index(firms - 5) };
-    let pairs = Vec::from_iter((0..count).map(|_| loop { let it = [side(&mut chance), side(&mut chance)]; if it[0] != it[1] { break it } }));
-    let trades = Vec::from_iter((0..rate * get("SECS", 4)).map(|_| (chance.index(count), chance.between(1..=100), chance.between(1..=100))));
-    let mut funds = vec![[0, 0]; firms];
-    for &(contract, qty, price) in &trades {
-        funds[pairs[contract][0]][0] += qty * price;
-        funds[pairs[contract][1]][1] += qty;
-    }
-    exchange.all(funds.iter().enumerate().map(|(it, [cash, shares])| call(&format!("firm/f{it}"), "open", json!({"cash": cash, "holdings": {"ACME": shares}}))));
-    exchange.all(pairs.iter().enumerate().map(|(it, [buyer, seller])| call(&format!("contract/c{it}"), "open", json!({"buyer": format!("f{buyer}"), "seller": format!("f{seller}"), "symbol": "ACME"}))));
-    let (mut open, mut longest) = (BTreeMap::new(), vec![Duration::ZERO; count]);
-    let stage = &mut exchange.stage;
-    let ids = Vec::from_iter(stage.world.shape.node_ids());
-    for &a in &ids { for &b in &ids { stage.world.network.delays.insert((a, b), ms(get("D", 8).into())); } }
-    let mut trades = trades.into_iter();
-    loop {
-        let next = trades.next();
-        if let Some((contract, qty, price)) = next {
-            let call = call(&format!("contract/c{contract}"), "settle", json!({"qty": qty, "price": price}));
-            let (kernel, operation) = (stage.home(&call), stage.operation(call, None));
-            let node = stage.world.shape.placement.group(kernel)[0];
-            open.insert(stage.world.ask(node, kernel, operation, PATIENCE * 4).unwrap(), (contract, stage.world.now()));
-        } else if open.is_empty() { break }
-        let until = stage.world.now() + ms(1000) / rate;
-        while let Some((ticket, _)) = stage.world.advance(until) {
-            let (contract, sent) = open.remove(&ticket).unwrap();
-            longest[contract] = longest[contract].max(stage.world.now() - sent);
-        }
-    }
-    println!("longest {:?}", longest.iter().max());
-    for (it, wait) in longest.iter().enumerate().filter(|it| *it.1 > ms(700)) {
-        let home = |name: String| stage.home(&call(&name, "", Value::Null)).0;
-        println!("c{it} on {} of {:?} on {:?}: {wait:?}", home(format!("contract/c{it}")), pairs[it], pairs[it].map(|it| home(format!("firm/f{it}"))));
-    }
+fn deadexp() {
+    let get = |name: &str, or: u64| std::env::var(name).map_or(or, |it| it.parse().unwrap());
+    let mut simulator = crate::Simulator::new(crate::tidewater::app(Optimize::None), crate::tidewater::workloads);
+    if get("DEAD", 1) == 1 { simulator.forced = [crate::Fault::DeadKernel].into(); }
+    if get("TRACE", 0) == 1 { simulator.tracing = crate::Tracing::Story; }
+    let sweep = simulator.sweep(get("FROM", 0)..get("TO", 40), 4, 100, |_| {});
+    for report in &sweep.failed { println!("FAIL {} {} {:.500}", report.seed, report.shape, report.failure.as_ref().unwrap().to_string()); }
 }

@@ -7,7 +7,7 @@ use serde_json::{Value, json};
 
 use super::amount;
 use super::books::{Amounts, Books, CASH, Leg, SHARES, Verdict};
-use crate::{Action, Aftermath, Call, Chance, Ended, Workload};
+use crate::{Action, Aftermath, Call, Chance, Ended, OutageCalls, Workload};
 
 const SYMBOL: &str = "ACME";
 const NEVER_OPENED: &str = "never-opened";
@@ -178,6 +178,21 @@ impl Workload for Market {
         }
         let is_trade = actor.actor_type == "contract" && chance.one_in(5);
         is_trade.then(|| self.trade(chance, &actor.id))?
+    }
+
+    fn calls_for_outage(&self, chance: &mut Chance) -> OutageCalls {
+        let stem = format!("o{}", chance.between(0..=u32::MAX.into()));
+        let firms = Vec::from_iter((0..6).map(|it| format!("{stem}f{it}")));
+        let opening = json!({"cash": 1_000_000_000, "holdings": {SYMBOL: 1_000_000_000}});
+        let set_up = firms.iter().map(|it| Call::new("firm", it, "open", opening.clone()));
+        let mut all = OutageCalls { set_up: set_up.collect(), calls: Vec::new() };
+        for id in (0..24).map(|it| format!("{stem}c{it}")) {
+            let [buyer, seller] = [(); 2].map(|()| chance.pick(&firms));
+            let terms = json!({"buyer": buyer, "seller": seller, "symbol": SYMBOL});
+            all.set_up.push(Call::new("contract", &id, "open", terms));
+            all.calls.push((draw_trade(chance, &id), vec![firm_id(&buyer), firm_id(&seller)]));
+        }
+        all
     }
 
     fn check_recovered(&self, recovered: &crate::Recovered<'_>) {

@@ -74,6 +74,8 @@ pub struct World {
     pub(crate) steps: u64,
     /// The last commit of each kernel that is known outside its group, if inquiries are answered.
     pub(crate) known_batches: Option<BTreeMap<KernelId, crank_storage::Moment>>,
+    /// A kernel whose runs do not end, on any node.
+    pub(crate) dead_kernel: Option<KernelId>,
     now: Duration,
     chance: Chance,
     agenda: Agenda<Step>,
@@ -127,6 +129,7 @@ impl World {
             last_write: Duration::ZERO,
             steps: 0,
             known_batches: None,
+            dead_kernel: None,
             now: Duration::ZERO,
             agenda: Agenda::new(),
             outside: Outside::default(),
@@ -246,6 +249,9 @@ impl World {
         match chore {
             Chore::Wake => self.take_turn(node),
             Chore::Sync(writes) => self.finish_sync(node, writes),
+            Chore::Run(ref run) if self.dead_kernel == Some(run.kernel()) => {
+                self.later(node, STUCK_INTERVAL, chore);
+            }
             Chore::Run(run) => self.post(node, Event::Ran(run.perform())),
             Chore::Archive(_) if self.machines[&node].is_archive_stuck => {
                 self.later(node, STUCK_INTERVAL, chore);

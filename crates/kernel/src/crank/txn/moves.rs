@@ -44,6 +44,9 @@ impl Crank<'_> {
             used.clone().for_each(|vat| crowds.count_use(vat, now));
         }
         let met = used.chain(reported).filter_map(|vat| crowds.get(vat));
+        // To move would lock its own actor. That keeps a crowd there going, and a busier actor may need no lock at all.
+        let is_own_crowded = crowds.get(terms.id.txn.vat).is_some_and(|it| it.is_crowded(now));
+        let met = met.filter(|it| !is_own_crowded || it.has_gathered());
         scope.run.busiest = met.clone().chain(scope.run.busiest).max();
         // To wait at a cooler actor with the lock of a busier one would make a crowd there.
         let is_crowded = met.clone().any(|it| it.is_crowded(now));

@@ -358,6 +358,7 @@ impl Crank<'_> {
             Setback::Diverged | Setback::PartFailed(_) => record.takes_locks = true,
             Setback::AtBranch => lessons.avoids_branches = true,
             Setback::Destroys(names) => root.redirected = root.redirected | names,
+            Setback::Rewrites(names) => root.rewrites = root.rewrites | names,
             Setback::NotALeaf => lessons.calls_in_turn = true,
             Setback::YoungerAhead(lane) => {
                 lessons.renewed_for.push(lane);

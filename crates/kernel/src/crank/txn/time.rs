@@ -98,7 +98,7 @@ impl Crank<'_> {
             (run.thread, run.cursor) = (pass.thread(), 1);
         }
         if let Some(root) = &record.root {
-            run.thread.events.redirected = root.redirected;
+            (run.thread.events.redirected, run.thread.rewrites) = (root.redirected, root.rewrites);
         }
     }
 

@@ -72,6 +72,8 @@ impl Crank<'_> {
             return self.pass_lock(lock, mode, vat);
         }
         self.fuel += LOCK_FUEL;
+        let is_rewritten = mode == Mode::Shared && lock.is_among(self.work.scope.run.thread.rewrites);
+        let mode = if is_rewritten { Mode::Exclusive } else { mode };
         match self.state.txns.locks.take(lock, mode, record.age()) {
             Ok(None) => {}
             Ok(Some(mode)) => {
@@ -81,10 +83,25 @@ impl Crank<'_> {
             }
             Err(mode) => {
                 self.give_back_if_new(lock);
-                return Err(self.wait(Wait::Lock { lock, mode, vat, is_woken: false }));
+                return Err(match self.has_read_beside_older(lock) {
+                    true => self.set_back(Setback::Rewrites(lock.name())),
+                    false => self.wait(Wait::Lock { lock, mode, vat, is_woken: false }),
+                });
             }
         }
         Ok(())
+    }
+
+    /// Whether it shares a lock of data with an older transaction, and has yet to learn that it will write there.
+    ///
+    /// Otherwise all who read before a call and write after it would run side by side, and all but one again and again.
+    #[cold]
+    fn has_read_beside_older(&self, lock: Lock) -> bool {
+        let Scope { record, run, .. } = &self.work.scope;
+        lock.is_of_data()
+            && !lock.is_among(run.thread.rewrites)
+            && record.locks.contains(&(lock, Mode::Shared))
+            && self.state.txns.locks.unordered_holders(lock).any(|it| it < record.age())
     }
 
     /// Releases a lock that this run has taken to read, and cannot have to write, and those of the data that it has used since.

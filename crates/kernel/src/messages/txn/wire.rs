@@ -54,6 +54,7 @@ const IS_AT_BRANCH: u8 = 4;
 const HAS_BRANCHES: u8 = 8;
 const HAS_LOCKED: u8 = 16;
 const HAS_EVENTS: u8 = 32;
+const HAS_REWRITES: u8 = 64;
 /// In place of the flag that says whether calls are side by side: they are from the transaction's own vat.
 const ARE_ROOTS: u8 = 2;
 
@@ -414,6 +415,7 @@ fn write_thread(bytes: &mut Vec<u8>, (kind, id): (u8, AttemptId), thread: &Threa
         silences,
         fuel_factor,
         events,
+        rewrites,
     } = thread;
     let has_rare =
         !dropped.0.is_empty() || *waits > 0 || deadline.is_some() || silences | fuel_factor != 0;
@@ -422,7 +424,8 @@ fn write_thread(bytes: &mut Vec<u8>, (kind, id): (u8, AttemptId), thread: &Threa
         | flag(IS_AT_BRANCH, *is_at_branch)
         | flag(HAS_BRANCHES, *branches != 0)
         | flag(HAS_LOCKED, *locked_at != Time::default())
-        | flag(HAS_EVENTS, *events != Default::default());
+        | flag(HAS_EVENTS, *events != Default::default())
+        | flag(HAS_REWRITES, !rewrites.is_empty());
     let room = ATTEMPT_BYTES_MAX + 10 + TIME_BYTES_MAX + (3 + visited.len()) * NUMBER_BYTES_MAX;
     write_within(bytes, room, |pen| {
         let pen = write_attempt(pen, kind, id).raw(&[flags, *time_readers as u8]);
@@ -436,6 +439,9 @@ fn write_thread(bytes: &mut Vec<u8>, (kind, id): (u8, AttemptId), thread: &Threa
     }
     if flags & HAS_EVENTS != 0 {
         append(bytes, events);
+    }
+    if flags & HAS_REWRITES != 0 {
+        append(bytes, rewrites);
     }
 }
 
@@ -463,6 +469,9 @@ fn read_thread(rest: &mut Reader<'_>) -> Option<Thread> {
     }
     if has(HAS_EVENTS) {
         thread.events = rest.value()?;
+    }
+    if has(HAS_REWRITES) {
+        thread.rewrites = rest.value()?;
     }
     Some(thread)
 }
@@ -509,6 +518,7 @@ mod tests {
                     ended: if is_rare { Names::of(to) } else { Names::default() },
                     ..EventNames::default()
                 },
+                rewrites: if is_rare { Names::of_hash(63) } else { Names::default() },
             };
             let (began, now) = (LogicalTime(12), Time(if is_rare { u64::MAX } else { 1 << 40 }));
             let terms =
