@@ -5,7 +5,7 @@
 //! replies = kind (1), attempt, thread, number; count; reply ...
 //! commit  = kind (1), attempt, flags (1), decided (6); [dropped]
 //! attempt = vat (8), number, attempt
-//! thread  = flags (1), time readers (1), calls, fuel, visited; [branches (8)]; [locked at (6)]; [dropped, waits, deadline, silences, fuel factor]
+//! thread  = flags (1), time readers (1), calls, fuel, visited; [branches (8)]; [locked at (6)]; [dropped, waits, deadline, silences, fuel factor, refusals]
 //! terms   = now (6), began, seed (8), mark, fuel factor (1), flags (1); [trail, placing, lessons]
 //! call    = [caller's vat (8)], written for (8), lineage (8), depth (1), flags (1), caller, envelope
 //! ```
@@ -54,7 +54,8 @@ const IS_AT_BRANCH: u8 = 4;
 const HAS_BRANCHES: u8 = 8;
 const HAS_LOCKED: u8 = 16;
 const HAS_EVENTS: u8 = 32;
-const HAS_REWRITES: u8 = 64;
+const HAS_CHANGES: u8 = 64;
+const HAS_REWRITES: u8 = 128;
 /// In place of the flag that says whether calls are side by side: they are from the transaction's own vat.
 const ARE_ROOTS: u8 = 2;
 
@@ -415,13 +416,19 @@ fn write_thread(bytes: &mut Vec<u8>, (kind, id): (u8, AttemptId), thread: &Threa
         silences,
         fuel_factor,
         events,
+        has_changes,
+        refusals,
         rewrites,
     } = thread;
-    let has_rare =
-        !dropped.0.is_empty() || *waits > 0 || deadline.is_some() || silences | fuel_factor != 0;
+    let has_rare = !dropped.0.is_empty()
+        || *waits > 0
+        || deadline.is_some()
+        || silences | fuel_factor != 0
+        || *refusals != Default::default();
     let flags = flag(HAS_RARE, has_rare)
         | flag(HAS_SENT, *has_sent)
         | flag(IS_AT_BRANCH, *is_at_branch)
+        | flag(HAS_CHANGES, *has_changes)
         | flag(HAS_BRANCHES, *branches != 0)
         | flag(HAS_LOCKED, *locked_at != Time::default())
         | flag(HAS_EVENTS, *events != Default::default())
@@ -435,7 +442,7 @@ fn write_thread(bytes: &mut Vec<u8>, (kind, id): (u8, AttemptId), thread: &Threa
         if flags & HAS_LOCKED == 0 { pen } else { write_time(pen, *locked_at) }
     });
     if has_rare {
-        append(bytes, &(dropped, waits, deadline, silences, fuel_factor));
+        append(bytes, &(dropped, waits, deadline, silences, fuel_factor, refusals));
     }
     if flags & HAS_EVENTS != 0 {
         append(bytes, events);
@@ -450,6 +457,7 @@ fn read_thread(rest: &mut Reader<'_>) -> Option<Thread> {
     let ([flags], mut thread) = (rest.fixed()?, Thread::default());
     let has = |flag: u8| flags & flag != 0;
     (thread.has_sent, thread.is_at_branch) = (has(HAS_SENT), has(IS_AT_BRANCH));
+    thread.has_changes = has(HAS_CHANGES);
     thread.time_readers = rest.value::<TimeReaders>()?;
     (thread.path.calls, thread.fuel) = (rest.value()?, rest.value()?);
     for _ in 0..rest.value::<u32>()? {
@@ -463,8 +471,8 @@ fn read_thread(rest: &mut Reader<'_>) -> Option<Thread> {
     }
     if has(HAS_RARE) {
         std::hint::cold_path();
-        let Thread { path, deadline, silences, fuel_factor, .. } = &mut thread;
-        (path.dropped, path.waits, *deadline, *silences, *fuel_factor) = rest.value()?;
+        let Thread { path, deadline, silences, fuel_factor, refusals, .. } = &mut thread;
+        (path.dropped, path.waits, *deadline, *silences, *fuel_factor, *refusals) = rest.value()?;
         (*fuel_factor <= crank_abi::FUEL_FACTOR_MAX && *silences <= SILENCES_MAX).then_some(())?;
     }
     if has(HAS_EVENTS) {
@@ -482,6 +490,7 @@ mod tests {
 
     use super::*;
     use crate::messages::names::{EventNames, Names};
+    use crate::messages::refusals::Refusals;
     use crate::messages::txn::{Dropped, Path, Returned};
 
     #[test]
@@ -518,6 +527,8 @@ mod tests {
                     ended: if is_rare { Names::of(to) } else { Names::default() },
                     ..EventNames::default()
                 },
+                has_changes: true,
+                refusals: Refusals { pass: is_rare.into(), ..Refusals::default() },
                 rewrites: if is_rare { Names::of_hash(63) } else { Names::default() },
             };
             let (began, now) = (LogicalTime(12), Time(if is_rare { u64::MAX } else { 1 << 40 }));
