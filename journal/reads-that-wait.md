@@ -1,5 +1,7 @@
 # Reads that wait, and rounds that are paced by their cost
 
+[Kernels now bound their own fences](kernels-bound-their-fences.md), which has replaced the periods below.
+
 ## The problem
 
 [Fences that stop a kernel](reads-at-one-moment.md) made reads exact, and were then measured on 320 machines. At saturation a leader's kernel used a quarter of a core, yet a batch waited 24 ms to run.

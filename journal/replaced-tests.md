@@ -894,3 +894,8 @@ It keeps its seeds, its judges and its other probes. `stories/retractions.rs` no
 `surge`'s test of thin funds demanded that the busiest kernel made at most 3.5 times the median's deliveries, and `kernel/reservations` that a batch of trades cost the home two. Both measured [what was taken out](reservations.md#why-they-were-taken-out).
 The first now bounds the home's deliveries by a call and a commit for each trade. Both keep their loads and all their other checks.
 The storm of scarce cash wanted a refusal in each of its six seeds, and one now settles all its trades. It wants six in all.
+
+## The tests of a home's periods went with those periods
+
+[Kernels now bound their fences](kernels-bound-their-fences.md). In `combined/tests.rs`, the tests of a twentieth of the time, of one slow round and of waves now give the rig's kernels rests to ask for. The shares themselves are tested in `fences.rs`, and on 64 kernels in `stories/readers.rs`.
+A full kernel's share is a twelfth for all other homes together, where it was a twentieth for each. The test of a late answer no longer polls between two steps, since the next round may now start at once.

@@ -33,3 +33,4 @@ A starved leader refuses more, and at 20 times finishes a fifth fewer.
 ## Since
 
 [One budget](../one-budget.md) has replaced the credits and their floor. At forty times, 137 of 353 finish and 23 have no answer, so that test is still expected to fail.
+The time that clients get at least is not the cause: with 60, 250, 400 and 600 ms of it, 115, 119, 123 and 138 finished, and 1, 89, 172 and 357 had no answer. The test wants 176.

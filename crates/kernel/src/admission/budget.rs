@@ -5,27 +5,20 @@
 //! more than it has lately served in that time, so what was just added counts before it has grown old. The better of the last
 //! two periods decides, so one large transaction or an election lowers no limit.
 //!
-//! A stream may hold far more, so that a stall of its peer refuses nobody. But one that keeps growing though it is served is *swamped*,
-//! and is held to [`SWAMPED_MS`] until it has drained.
-//!
 //! Only a long queue is timed, by the batches' own clock.
 
 use crank_abi::VatId;
 use serde::{Deserialize, Serialize};
 
-use crate::api::rules::{CREDITS_MIN, DRAIN_TIME_MS, LOCK_CREDITS_FIRST, LOCK_CREDITS_MIN};
+use crate::api::rules::{
+    CREDITS_MIN, DRAIN_TIME_MS, FRAME_CREDITS_MIN, LOCK_CREDITS_FIRST, LOCK_CREDITS_MIN,
+};
 use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
 use crate::{Fault, KernelId, Time};
 
 /// The limit for a vat's locks outlasts their queue by this long. Under a lasting overload, each new queue would otherwise take seconds.
 const LOCKS_REMEMBERED_MS: u64 = 5_000;
-/// A stream that is served is timed this often. It is swamped once it has grown in so many such periods in a row.
-const STREAM_PERIOD_MS: u64 = 60;
-const GROWING_PERIODS: u8 = 2;
-/// It may then hold what it serves in this time, and at least so many frames. A call and its reply may each wait in one.
-const SWAMPED_MS: u64 = 100;
-const SWAMPED_FRAMES_MIN: u64 = 16;
 
 /// What waits.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -48,7 +41,7 @@ pub(crate) struct Shape {
     pub lane_length: u64,
 }
 
-#[derive(Clone, Copy, Default, Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 struct Gauge {
     /// So many were served since then. It has no time until the end of its first batch.
     since: Option<Time>,
@@ -58,11 +51,6 @@ struct Gauge {
     limit: u64,
     /// For how long the queue has been too short to be timed, if it is.
     short_ms: Option<u64>,
-    /// What waits now, and what did when the period began.
-    backlog: u64,
-    backlog_before: u64,
-    /// In how many periods in a row a stream has grown though it was served.
-    growing_periods: u8,
 }
 
 pub(crate) struct Budget {
@@ -75,33 +63,8 @@ impl Waiters {
         match self {
             Self::Vats | Self::Messages(_) => (CREDITS_MIN, u64::MAX),
             Self::Locks(_) => (LOCK_CREDITS_MIN, LOCK_CREDITS_FIRST),
-            Self::Frames(_) => (SWAMPED_FRAMES_MIN, u64::MAX),
+            Self::Frames(_) => (FRAME_CREDITS_MIN, u64::MAX),
         }
-    }
-}
-
-impl Gauge {
-    fn is_swamped(&self) -> bool {
-        self.growing_periods >= GROWING_PERIODS
-    }
-
-    fn is_due(&self, waiters: Waiters, now: Time) -> bool {
-        let period_ms = match waiters {
-            Waiters::Frames(_) if self.served > 0 => STREAM_PERIOD_MS,
-            _ => DRAIN_TIME_MS,
-        };
-        self.since.is_none_or(|since| now.0 >= since.0 + period_ms)
-    }
-
-    /// Ends a period of a stream.
-    fn note_growth(&mut self) {
-        let before = std::mem::replace(&mut self.backlog_before, self.backlog);
-        self.growing_periods = match self.is_swamped() {
-            true if self.backlog >= self.limit / 4 => self.growing_periods,
-            false if self.served == 0 => self.growing_periods,
-            false if self.backlog > before + self.served / 16 => self.growing_periods + 1,
-            _ => 0,
-        };
     }
 }
 
@@ -116,42 +79,30 @@ impl Budget {
         self.gauges.get(&waiters).map_or(waiters.least_and_first().1, |gauge| gauge.limit)
     }
 
-    /// The same for the frames to a peer, where so many may wait unless that is swamped.
-    #[inline]
-    pub fn limit_of_stream(&self, peer: KernelId, usual_least: u64) -> u64 {
-        match self.gauges.get(&Waiters::Frames(peer)) {
-            Some(gauge) if gauge.is_swamped() => gauge.limit,
-            gauge => gauge.map_or(u64::MAX, |it| it.limit.max(usual_least)),
-        }
-    }
-
     /// So many have been served, and have left this backlog.
     #[inline]
     pub fn served(&mut self, waiters: Waiters, count: u64, backlog: u64) {
         let (least, limit) = waiters.least_and_first();
         let gauge = match self.gauges.get(&waiters) {
             None if backlog < least => return,
-            None => Some(Gauge { limit, backlog, backlog_before: backlog, ..Gauge::default() }),
+            None => Some(Gauge { since: None, served: 0, earlier: 0, limit, short_ms: None }),
             Some(&gauge) if backlog < least / 4 => matches!(waiters, Waiters::Locks(_))
                 .then_some(Gauge { short_ms: gauge.short_ms.or(Some(0)), ..gauge }),
-            Some(&gauge) => Some(Gauge { served: gauge.served + count, short_ms: None, backlog, ..gauge }),
+            Some(&gauge) => Some(Gauge { served: gauge.served + count, short_ms: None, ..gauge }),
         };
         self.gauges.set(&waiters, gauge);
     }
 
     /// Ends a batch.
     pub fn review(&mut self, now: Time, shape_of: impl Fn(Waiters) -> Shape) {
-        let due = self.gauges.range(..).filter(|(waiters, gauge)| gauge.is_due(**waiters, now));
+        let is_due = |it: &Gauge| it.since.is_none_or(|since| now.0 >= since.0 + DRAIN_TIME_MS);
+        let due = self.gauges.range(..).filter(|(_, gauge)| is_due(gauge));
         for (waiters, mut gauge) in Vec::from_iter(due.map(|(waiters, it)| (*waiters, *it))) {
             if let (Some(since), Some(short_ms)) = (gauge.since, &mut gauge.short_ms) {
                 *short_ms += now.0 - since.0;
             } else if let Some(since) = gauge.since {
                 let Shape { drain_time_ms, lane_length } = shape_of(waiters);
-                if let Waiters::Frames(_) = waiters {
-                    gauge.note_growth();
-                }
-                let usual_ms = if gauge.is_swamped() { SWAMPED_MS } else { DRAIN_TIME_MS };
-                let allowed = gauge.served * drain_time_ms.max(usual_ms) / (now.0 - since.0);
+                let allowed = gauge.served * drain_time_ms.max(DRAIN_TIME_MS) / (now.0 - since.0);
                 let best = allowed.max(gauge.earlier).max(waiters.least_and_first().0);
                 (gauge.earlier, gauge.limit) = (allowed, best.saturating_mul(lane_length));
             }
@@ -188,20 +139,4 @@ fn as_many_may_wait_as_were_lately_served_in_time_and_one_stall_does_not_count()
     assert_eq!(budget.limit(locks), 50);
     budget.review(Time(60_000), |_| unreachable!("a short queue is not timed"));
     assert_eq!(budget.limit(locks), LOCK_CREDITS_FIRST);
-}
-
-#[test]
-fn only_a_stream_that_keeps_growing_while_it_is_served_is_held_to_its_pace() {
-    let limits = |periods: &[(u64, u64)]| {
-        let (mut budget, peer) = (Budget::restore(&mut Saved::default()).unwrap(), KernelId(1));
-        Vec::from_iter((0..).zip(periods).map(|(nth, &(served, backlog))| {
-            budget.served(Waiters::Frames(peer), served, backlog);
-            budget.review(Time(nth * SWAMPED_MS), |_| Shape { drain_time_ms: 0, lane_length: 1 });
-            budget.limit_of_stream(peer, 1_000).min(1_000)
-        }))
-    };
-    let stall = [(30, 20), (0, 50), (0, 80), (0, 110), (5, 135), (60, 105), (60, 75)];
-    assert_eq!(limits(&stall), [1_000; 7]);
-    let lasting = [(30, 20), (30, 50), (30, 80), (30, 50), (30, 30), (30, 5)];
-    assert_eq!(limits(&lasting), [1_000, 1_000, 60, 30, 30, 1_000]);
 }

@@ -50,7 +50,7 @@ pub(crate) const SILENCE_MS: u64 = 2 * DRAIN_TIME_MS;
 pub(crate) const LAPSE_MS: u64 = 5_000;
 /// A peer that a transaction waits for is asked whether it is up, once nothing has come from it for this long.
 pub(crate) const QUIET_MS: u64 = 300;
-/// Unless a peer is swamped, all kernels together may have one window waiting for it, and each at least so many frames.
+/// However slow a peer is, all kernels together may have one window waiting for it, and each at least so many frames.
 pub(crate) const FRAME_CREDITS_MIN: u64 = 64;
 /// So many may wait for a vat's locks however slowly those pass on, and so many until that is known.
 pub(crate) const LOCK_CREDITS_MIN: u64 = 32;

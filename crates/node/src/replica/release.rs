@@ -4,6 +4,7 @@ use crank_kernel::{Answer, BatchIndex};
 
 use super::Replica;
 use super::executor::Asker;
+use super::fences::Share;
 use super::gate::Held;
 use crate::context::Context;
 use crate::message::Response;
@@ -21,8 +22,9 @@ impl Replica {
         };
         match self.own_entry(batch).zip(self.role.lead_mut()) {
             Some((at, lead)) => {
+                let share = wish.as_ref().map_or(Share::Questions, |it| it.share);
                 wish.into_iter().for_each(|wish| lead.fences.raise(*wish, batch, cx.now.steady));
-                let rest = lead.fences.rest(cx.now.steady).into();
+                let rest = lead.fences.rest(share, cx.now.steady).into();
                 self.send_answer(cx, origin, answer, |answer| Response::Fenced { at, answer, rest });
             }
             None => self.respond(cx, origin, Response::LostTrack),

@@ -9,7 +9,7 @@ use crank_kernel::{Answer, BatchIndex, Code, Command, Input, Problem, Query, RUL
 
 use super::Replica;
 use super::executor::Asker;
-use super::fences::{Reader, Wish};
+use super::fences::{Reader, Share, Wish};
 use super::leader::intake::{Origin, Waiter};
 use super::leader::sender::Sender;
 use crate::context::Context;
@@ -235,17 +235,19 @@ impl Replica {
             }
             Operation::Read(query, Freshness::Fenced { round, lease }) => {
                 lead.fences.set_full(lead.intake.is_full(since));
-                if !lease.is_zero() && lead.fences.refuse(since) {
-                    let rest = lead.fences.rest(since).into();
+                let is_question = matches!(query, Query::Branch { .. });
+                let share = if is_question { Share::Questions } else { Share::Views };
+                if is_question && lead.fences.refuse_question(since) {
+                    let rest = lead.fences.rest(share, since).into();
                     cx.remark(self.id, Remark::Overloaded);
                     self.respond(cx, origin, Response::Resting(rest));
                     return Ok(());
                 }
                 let lease = lease.min(cx.config.timing.longest_lease());
-                let wish = Wish { reader: Reader::new(origin, round), lease };
+                let wish = Wish { reader: Reader::new(origin, round), lease, share };
                 // A later step will prove that it still leads.
                 let at = Position { term: lead.term, index: self.started.index };
-                if matches!(query, Query::Branch { .. }) && at.index >= lead.first {
+                if is_question && at.index >= lead.first {
                     lead.fences.raise(wish, at.index, since);
                     self.executor.ask(at.index, query, Asker::Question(origin));
                     if !self.executor.is_idle() {

@@ -29,7 +29,7 @@ impl Mail {
             Queue::Kernel(kernel) => {
                 let waiting = self.outboxes.get(&kernel).map_or(0, |it| it.spread_backlog());
                 let sent = self.streams.unacknowledged_by(kernel);
-                let limit = self.budget.limit_of_stream(kernel, self.share_of_window());
+                let limit = self.budget.limit(Waiters::Frames(kernel)).max(self.share_of_window());
                 // A flood keeps its outbox long however quick the peer is, so that counts only once the peer is slow or silent.
                 let limit = if sent > limit / 2 || self.is_silent(kernel) { limit } else { u64::MAX };
                 (waiting + sent, self.quotas.kernel_backlog.min(limit))

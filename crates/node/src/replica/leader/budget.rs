@@ -141,17 +141,13 @@ impl Budget {
 
     /// How many may wait in the room ahead of a newcomer, whose client waits for so long.
     pub fn for_room(&self, patience: Duration, now: Instant) -> usize {
-        let Room { since, served, paces, .. } = self.room;
-        let time = if self.load_lasts(now) { IN_ROOM } else { IN_ROOM_WHILE_IT_DRAINS };
+        let Room { since, served, paces, growing_periods, refused_at, .. } = self.room;
+        let lasts = growing_periods >= GROWING_PERIODS
+            || refused_at.is_some_and(|at| now < at + REFUSAL_LASTS);
+        let time = if lasts { IN_ROOM } else { IN_ROOM_WHILE_IT_DRAINS };
         let present = served as f64 / (now - since).max(IN_ROOM).as_secs_f64();
         // The rest of a client's patience is for running the request.
         served_in(time.min(patience / 3), paces.into_iter().fold(present, f64::max))
-    }
-
-    /// Whether what fills the room is more than one stall or burst.
-    pub fn load_lasts(&self, now: Instant) -> bool {
-        self.room.growing_periods >= GROWING_PERIODS
-            || self.room.refused_at.is_some_and(|at| now < at + REFUSAL_LASTS)
     }
 
     /// A newcomer had more ahead of it than that.

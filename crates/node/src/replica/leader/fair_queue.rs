@@ -72,15 +72,6 @@ impl<T> FairQueue<T> {
         branch.items.push_back(item);
     }
 
-    /// The item whose turn is next.
-    pub fn peek(&self) -> Option<&T> {
-        let mut branch = &self.root;
-        while let Some(name) = branch.turns.front() {
-            branch = &branch.children[name];
-        }
-        branch.items.front()
-    }
-
     pub fn pop(&mut self) -> Option<T> {
         self.root.pop(&mut self.flows)
     }

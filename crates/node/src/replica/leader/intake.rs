@@ -295,10 +295,6 @@ impl Intake {
                 break;
             }
         }
-        while let Some(refusal) = self.room.pop_stale(&self.budget, now) {
-            self.refusals.count_by_leader();
-            refused.push(refusal);
-        }
         let clients = inputs.len() - packets;
         self.budget.cut(batch, Inputs { clients, messages }, self.room.len(), now);
         self.full_batch = (bytes >= max_bytes).then_some(clients.max(1));

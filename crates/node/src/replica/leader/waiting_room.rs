@@ -6,8 +6,6 @@
 //!
 //! A burst can still be more than its clients have time for, as after a stall. So a call whose turn in the crowd comes with
 //! too little time left is refused then. Logged, it would keep other kernels busy long after its client had stopped waiting.
-//!
-//! The pace can also fall, when packets leave clients little. So while load lasts, a batch refuses the calls that it leaves and that have waited long.
 
 use std::collections::VecDeque;
 use std::time::Duration;
@@ -24,8 +22,6 @@ use crate::{Instant, Limits, Operation, Overload};
 const BURST: Duration = Duration::from_millis(50);
 /// The crowd that a host's usual stalls leave is gone in less.
 const LONG: Duration = Duration::from_millis(200);
-/// While load lasts, a call that has waited this long was let in by a pace that no longer holds.
-const STALE: Duration = Duration::from_millis(150);
 /// What a call from the crowd needs for its hops, since those are crowded too. It is never more than half of its patience.
 const TIME_TO_RUN: Duration = Duration::from_secs(1);
 /// Those who have not filled the memory may make it this much fuller.
@@ -103,8 +99,8 @@ impl WaitingRoom {
         let (len, ahead) = (self.crowd.len() as f64, self.crowd.ahead_of(flow));
         let fullness = ((len + in_log as f64) / limits.queued_requests as f64)
             .max(self.bytes as f64 / limits.queued_bytes() as f64);
-        let is_burst = now - self.crowded_since < BURST && !budget.load_lasts(now);
-        let is_in_time = is_burst || ahead <= budget.for_room(patience, now).max(1);
+        let is_in_time =
+            now - self.crowded_since < BURST || ahead <= budget.for_room(patience, now).max(1);
         if !is_in_time {
             budget.refused(now);
         }
@@ -129,25 +125,11 @@ impl WaitingRoom {
         let queued = self.line.pop_front().or_else(|| self.crowd.pop())?;
         self.bytes -= queued.bytes;
         if was_crowded && queued.is_overdue(now) {
-            return Some(Err(self.refusal_of(&queued)));
+            let has_more = self.crowd.has(flow_of_input(&queued.input));
+            let overload = if has_more { Overload::Sender } else { Overload::Kernel };
+            return Some(Err((queued.waiter.origin, overload)));
         }
         Some(Ok(queued))
-    }
-
-    /// Takes out the call whose turn is next if it has waited too long, and says who is refused.
-    pub fn pop_stale(&mut self, budget: &Budget, now: Instant) -> Option<(Origin, Overload)> {
-        let is_stale = |it: &&Queued| {
-            matches!(it.input, Input::Request(_)) && now - it.waiter.since > STALE
-        };
-        self.crowd.peek().filter(is_stale).filter(|_| budget.load_lasts(now))?;
-        let queued = self.crowd.pop()?;
-        self.bytes -= queued.bytes;
-        Some(self.refusal_of(&queued))
-    }
-
-    fn refusal_of(&self, queued: &Queued) -> (Origin, Overload) {
-        let has_more = self.crowd.has(flow_of_input(&queued.input));
-        (queued.waiter.origin, if has_more { Overload::Sender } else { Overload::Kernel })
     }
 
     pub fn into_waiters(mut self) -> impl Iterator<Item = Waiter> {
