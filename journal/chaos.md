@@ -102,7 +102,7 @@ release builds of 0465ac0, and no run with split firms has been longer. One more
 Neither these runs nor `checks/promises` judge the following promises of [splitting.md](../docs/guide/splitting.md):
 
 - An actor splits and merges by itself. No rule looks for that, and `checks/promises` splits no firm at all.
-- A split actor merges and corrects itself after a forced recovery. Only `checks/promises` forces one, and its firms are whole.
+- A split actor merges and corrects itself after a forced recovery. Every run now ends with one that loses nothing (`nemesis/recovery.rs`). None loses batches, since the judge would have to excuse what the report lists.
 - A split actor never overflows, and works with thousands of assets or hundreds of kernels.
 - Requests are refused with 429 while a home's backlog is long, and a combined read with 503 while a branch is down. Such refusals are allowed, but not demanded.
 - A combined read shows just what each batch that it names holds, and identical reads share one pass.

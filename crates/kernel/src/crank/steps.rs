@@ -370,6 +370,10 @@ impl Crank<'_> {
         let (request, root) =
             (terms.origin.account.tag(), (mail.slots.owner(first.vat), first.vat));
         let mut draft = log.drafts.remove(&transaction).unwrap_or_default();
+        let refusals = draft.dropped_refusals.drain(..);
+        log.entries
+            .dropped_refusals
+            .extend(refusals.filter(|it| it.0.0 == name_of_attempt(terms.id)));
         let voted = draft.moment;
         let is_own = heard.is_none();
         let decision = Decision { request, transaction, root, voted, moment, values, is_own };
@@ -459,6 +463,10 @@ fn leaves_nothing(outcome: Outcome) -> StepEnd {
 
 fn name_of_transaction(TxnId { vat, number }: TxnId) -> u64 {
     xxh3_64_with_seed(&number.to_le_bytes(), vat.0)
+}
+
+pub(super) fn name_of_attempt(id: crate::messages::txn::AttemptId) -> u64 {
+    name_of_transaction(id.txn).wrapping_add(id.attempt.into())
 }
 
 /// Branches count as their actor.
