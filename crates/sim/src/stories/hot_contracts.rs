@@ -30,7 +30,7 @@ fn distant_kernels() -> Stage {
     stage
 }
 
-/// Each firm has just what its trades will take. Gives the longest wait of a trade. Hardly any may be refused.
+/// Each firm has just what its trades will take. Gives the longest wait of a trade.
 fn trade(mut chance: Chance) -> Duration {
     let mut stage = distant_kernels();
     let pairs = std::iter::repeat_with(|| [(); 2].map(|()| draw_firm(&mut chance)));
@@ -61,7 +61,6 @@ fn trade(mut chance: Chance) -> Duration {
     }
 
     let (mut calls, mut open, mut longest) = (calls.into_iter(), BTreeMap::new(), Duration::ZERO);
-    let mut refused = 0;
     while calls.len() + open.len() > 0 {
         if let Some(call) = calls.next() {
             let (kernel, is_trade) = (stage.home(&call), call.method == "settle");
@@ -72,15 +71,10 @@ fn trade(mut chance: Chance) -> Duration {
         let until = stage.world.now() + Duration::from_secs(1) / TRADES_A_SECOND;
         while let Some((ticket, reply)) = stage.world.advance(until) {
             let Some(sent) = open.remove(&ticket) else { continue };
-            match spell(reply.expect("it is up"), None).as_str() {
-                "refused (Overloaded)" => refused += 1,
-                answer => assert_eq!(answer, r#"{"status":"settled"}"#),
-            }
+            assert_eq!(spell(reply.expect("it is up"), None), r#"{"status":"settled"}"#);
             longest = longest.max(stage.world.now() - sent);
         }
     }
-    println!("DBG refused {refused}");
-    assert!(refused < TRADES_A_SECOND / 25, "{refused} were refused");
     longest
 }
 
@@ -88,6 +82,5 @@ fn trade(mut chance: Chance) -> Duration {
 #[test]
 fn trades_of_a_busy_contract_do_not_move_to_a_busier_firm() {
     let longest = [1, 2, 3].map(|seed| trade(Chance::new(seed)));
-    println!("DBG {longest:?}");
     assert!(longest.iter().all(|it| *it < ms(1_000)), "{longest:?}");
 }
