@@ -4,11 +4,11 @@
 
 ## How it shows
 
-With a `window_messages` below 32, every call that needed a dead kernel was admitted, up to `kernel_backlog`. The manual says that 64 may wait. Large calls that fill `window_bytes` early have the same effect.
+With a `window_messages` below 64, every call that needed a dead kernel was admitted, up to `kernel_backlog`. The manual says that 64 may wait. Large calls that fill `window_bytes` early have the same effect.
 
 ## Cause
 
-A stream's limit counted only once half as many frames had been sent, so that a flood to a quick peer is not refused. A window that is full before then never sends so many.
+A stream's limit counted only once 64 frames, and half of that limit, had been sent, so that a flood to a quick peer is not refused. A window that is full before then never sends so many.
 
 ## Fix
 

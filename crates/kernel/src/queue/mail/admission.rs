@@ -31,7 +31,11 @@ impl Mail {
                 let sent = self.streams.unacknowledged_by(kernel);
                 let limit = self.budget.limit(Waiters::Frames(kernel)).max(self.share_of_window());
                 // A flood keeps its outbox long however quick the peer is, so that counts only once the peer is slow or silent.
-                let limit = if sent > limit / 2 || self.is_silent(kernel) { limit } else { u64::MAX };
+                let limit = match sent > limit / 2 {
+                    true => limit,
+                    false if self.is_silent(kernel) => self.share_of_window(),
+                    false => u64::MAX,
+                };
                 (waiting + sent, self.quotas.kernel_backlog.min(limit))
             }
             Queue::Pause(vat) => (self.is_paused(vat).into(), 1),
