@@ -27,6 +27,10 @@ Only the last was built. The others were judged by argument.
 - **Locks say what to put back.** A saved write returns to the store when its place is locked again. To apply all of them for each reply would have left a square.
 - **The tape stays.** So progress can always be dropped, and what-if and the handler log run the transaction whole, as they did.
 
+## Times
+
+A TypeScript app on four cores, in a build for tests and on a busy machine, so only the ratios count. The dividend took 6.0 s for 600 holders and 56 s for 6,000.
+
 ## How it was checked
 
 The thresholds were lowered by hand, so that nearly every transaction was long and gave up its turn every few asks. The oracle then ran in Rust and TypeScript, with twins restored after each batch, and with recoveries.
@@ -35,7 +39,7 @@ That found nothing. The suites run with the real thresholds, which the oracle's 
 ## What is left
 
 - Each run still copies the messages, events and timers so far, and reads the arguments of the calls that it is inside.
-- A recovery's redo and what-if run from the start for each reply, and never pause.
+- A recovery's redo and what-if run from the start for each reply, and never pause. What-if also does so for each turn of a costly one, so that is slower than it was.
 - A long transaction that has read the time makes a second pass. To run once more with a later time, as a short one does, could differ in a later crank and start again for ever.
 - Beyond 128 costly guests that wait in one process, the rest are replayed for each reply. The memory of those that keep their stacks is not counted.
 - A transaction becomes long only at a call. So one method that makes none can spend its four cranks' fuel at once.

@@ -94,6 +94,22 @@ fn the_arms_of_a_join_run_one_after_another_however_they_are_written() {
 }
 
 #[test]
+fn the_arms_of_a_long_transaction_run_in_turn_and_cost_in_proportion_to_their_number() {
+    Tellers::anywhere(|it, other| {
+        let mut cash = 0;
+        let [few, many] = [50, 500].map(|count| {
+            let fuel = |it: &Tellers| it.cluster.outputs().map(|it| it.fuel_used).sum::<u64>();
+            let before = fuel(it);
+            cash += count;
+            assert_eq!(it.result("addInManyArms", json!([count, other])), cash);
+            fuel(it) - before
+        });
+        assert!(many < 12 * few, "ten times the calls take {} times the fuel", many / few);
+        it.cluster.assert_replays(500);
+    });
+}
+
+#[test]
 fn bare_calls_have_the_results_of_their_order_whatever_their_sizes() {
     Tellers::anywhere(|it, other| {
         // These take several asks, and one is larger than a group.
@@ -172,11 +188,19 @@ fn each_turn_of_a_loop_through_then_runs_at_once() {
     Tellers::anywhere(|it, _| assert_eq!(it.result("chain", json!(40)), 40));
 }
 
-/// This is expected to fail. See `journal/bugs/typescript-then-loop-overflows.md`.
 #[test]
-#[should_panic(expected = "stack")]
 fn a_loop_through_then_does_not_grow_the_stack() {
-    Tellers::anywhere(|it, _| assert_eq!(it.result("chain", json!(400)), 400));
+    Tellers::anywhere(|it, _| {
+        assert_eq!(it.result("chain", json!(400)), 400);
+        for way in ["declared", "mutual", "retry", "method", "failing"] {
+            assert_eq!(it.result("loop", json!([way, 400])), 400, "{way}");
+        }
+    });
+}
+
+#[test]
+fn code_that_follows_a_turn_of_such_a_loop_sees_all_later_turns() {
+    Tellers::anywhere(|it, _| assert_eq!(it.result("lookBack", json!(10)), json!(vec![10; 9])));
 }
 
 #[test]

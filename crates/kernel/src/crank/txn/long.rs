@@ -179,7 +179,7 @@ impl Crank<'_> {
         }
         let end = steps(self);
         if self.work.scope.long.is_some() {
-            self.leave_loop(Some(Position::AtMark));
+            self.leave_loop(Some(Position::Mark));
         }
         end
     }
@@ -193,9 +193,7 @@ impl Crank<'_> {
     ) -> Result<Outcomes, Halt> {
         let (is_long, mut first, mut outcomes) =
             (self.work.scope.long.is_some(), 0, Outcomes::new());
-        if is_long
-            && let Position::AtCall(next, earlier) = self.enter_loop(LoopKind::Calls(count))?
-        {
+        if is_long && let Position::Call(next, earlier) = self.enter_loop(LoopKind::Calls(count))? {
             (first, outcomes) = (next, earlier);
         }
         for nth in first..count {
@@ -204,7 +202,7 @@ impl Crank<'_> {
                 Ok(Some(outcome)) => outcomes.push(outcome),
                 Err(halt) => {
                     if is_long {
-                        self.leave_loop(Some(Position::AtCall(nth, outcomes)));
+                        self.leave_loop(Some(Position::Call(nth, outcomes)));
                     }
                     return Err(halt);
                 }
@@ -223,18 +221,13 @@ impl Crank<'_> {
         let number = long.loops;
         long.loops = number.wrapping_add(1);
         let (mark, position) = match long.last.loops.pop_if(|it| it.number == number) {
-            None => (self.mark(), Position::AtMark),
+            None => (self.mark(), Position::Mark),
             Some(last) if last.kind == kind && self.jump_to(&last.mark)? => {
                 (last.mark, last.position)
             }
             Some(_) => return Err(self.set_back(Setback::Diverged)),
         };
-        self.work.scope.long_run().open.push(Loop {
-            number,
-            kind,
-            mark,
-            position: Position::AtMark,
-        });
+        self.work.scope.long_run().open.push(Loop { number, kind, mark, position: Position::Mark });
         Ok(position)
     }
 
@@ -250,7 +243,7 @@ impl Crank<'_> {
         }
     }
 
-    /// Notes that the innermost loop could go on from here, and has it do so later if others are due a turn.
+    /// Marks the start of a step, and has the run go on from there later if others are due a turn.
     #[cold]
     pub(super) fn begin_step(&mut self) -> Result<(), Halt> {
         self.note_step(0);
@@ -258,7 +251,16 @@ impl Crank<'_> {
         if run.spent >= SLICE_FUEL && !run.is_repeat { Err(self.wait(Wait::Turn)) } else { Ok(()) }
     }
 
-    /// Only notes that, in a long run. So many entries of the tape are then to be read again.
+    /// Has the step under way begin again. Only a long run can do that without the steps before it.
+    #[cold]
+    pub(super) fn repeat_step(&mut self) -> Halt {
+        match self.work.scope.long {
+            Some(_) => self.wait(Wait::Turn),
+            None => self.interrupt(Interrupt::Again),
+        }
+    }
+
+    /// Notes that the innermost loop could go on from here, if the run is long. So many entries of the tape are then to be read again.
     #[inline(always)]
     pub(super) fn note_step(&mut self, unread: usize) {
         if self.work.scope.long.is_some() {
