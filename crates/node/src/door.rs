@@ -192,7 +192,8 @@ impl Door {
         (node, kernel): (NodeId, KernelId),
         forward: Forward,
     ) -> Option<Forward> {
-        if let Operation::Read(Query::Branch { .. }, Freshness::Fenced { .. }) = *forward.operation {
+        if let Operation::Read(Query::Branch { .. }, Freshness::Fenced { .. }) = *forward.operation
+        {
             self.combined.hear_wave(cx, kernel);
         }
         let Operation::Read(query, Freshness::Combined(patience)) = &*forward.operation else {

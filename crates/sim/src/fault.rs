@@ -129,8 +129,12 @@ impl Fault {
             _ => share,
         };
         // Another draw would change what every seed means, so the simulator adds these itself.
-        let is_added =
-            |it: &Self| matches!(it, Self::OldMajority | Self::Site | Self::Switch | Self::Drill | Self::DeadKernel);
+        let is_added = |it: &Self| {
+            matches!(
+                it,
+                Self::OldMajority | Self::Site | Self::Switch | Self::Drill | Self::DeadKernel
+            )
+        };
         let drawn = Self::all().into_iter().filter(|it| !is_added(it));
         drawn.filter(|&fault| chance.odds(odds(fault))).collect()
     }

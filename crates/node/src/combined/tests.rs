@@ -290,7 +290,8 @@ fn a_burst_of_costly_views_leaves_most_of_the_time_to_any_kernel_that_asks_for_i
 
 #[test]
 fn rounds_that_ask_wait_for_the_longest_rest_while_other_reads_go_on() {
-    let mut rig = Rig { rests: [(KernelId(0), ms(190)), (KernelId(2), ms(50))].into(), ..Rig::new() };
+    let mut rig =
+        Rig { rests: [(KernelId(0), ms(190)), (KernelId(2), ms(50))].into(), ..Rig::new() };
     rig.join(1);
     rig.serve(&branches(), 10);
     rig.join(2);

@@ -107,7 +107,8 @@ impl Fences {
         let mut all = self.rested_at;
         if let Some(since) = self.held_since {
             let share = if self.is_held_for_views { Share::Views } else { Share::Questions };
-            let (own, parts) = (&mut all[share as usize], if self.is_full { PARTS_WHEN_FULL } else { PARTS });
+            let (own, parts) =
+                (&mut all[share as usize], if self.is_full { PARTS_WHEN_FULL } else { PARTS });
             *own = (since.max(*own) + (now - since) * parts).min(now + BURST + REST_MAX);
         }
         all
@@ -228,7 +229,9 @@ mod tests {
     #[test]
     fn batches_wait_for_their_share_of_the_time_whether_or_not_readers_keep_away() {
         for (is_full, parts) in [(false, PARTS), (true, PARTS_WHEN_FULL)] {
-            for (share, keep_away) in [(Share::Questions, false), (Share::Questions, true), (Share::Views, true)] {
+            for (share, keep_away) in
+                [(Share::Questions, false), (Share::Questions, true), (Share::Views, true)]
+            {
                 let (mut fences, mut held_ms) = (Fences { is_full, ..Fences::default() }, 0);
                 for ms in (0..100_000).step_by(10) {
                     let has_rested = fences.rest(share, at(ms)).is_zero();
@@ -247,7 +250,9 @@ mod tests {
         let mut fences = Fences::default();
         for ms in 0..1_000 {
             raise(&mut fences, 1, ms);
-            assert!(fences.rest(Share::Views, at(ms + 1)).is_zero() && fences.lift(reader(1), BATCH));
+            assert!(
+                fences.rest(Share::Views, at(ms + 1)).is_zero() && fences.lift(reader(1), BATCH)
+            );
         }
         hold(&mut fences, Share::Questions, 1_000, 1_050);
         assert!(fences.rest(Share::Views, at(1_050)).is_zero());

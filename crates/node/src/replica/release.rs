@@ -25,7 +25,11 @@ impl Replica {
                 let share = wish.as_ref().map_or(Share::Questions, |it| it.share);
                 wish.into_iter().for_each(|wish| lead.fences.raise(*wish, batch, cx.now.steady));
                 let rest = lead.fences.rest(share, cx.now.steady).into();
-                self.send_answer(cx, origin, answer, |answer| Response::Fenced { at, answer, rest });
+                self.send_answer(cx, origin, answer, |answer| Response::Fenced {
+                    at,
+                    answer,
+                    rest,
+                });
             }
             None => self.respond(cx, origin, Response::LostTrack),
         }

@@ -7,8 +7,8 @@ use std::time::Duration;
 use bytes::Bytes;
 use crank_kernel::{
     ActorId, Answer, Attempt, Batch, BatchIndex, Command, Delivery, Event, Fetch, Finished, Hash,
-    Input, Kernel, KernelId, Key, Notice, Packet, Pressure, Query, Quotas, Request, RequestId, Role, RootSum,
-    StreamPosition, Time,
+    Input, Kernel, KernelId, Key, Notice, Packet, Pressure, Query, Quotas, Request, RequestId,
+    Role, RootSum, StreamPosition, Time,
 };
 use crank_node::NodeId;
 use crank_node::archive::Recorded;

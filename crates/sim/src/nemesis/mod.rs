@@ -37,8 +37,14 @@ const WEATHER: [Fault; 5] =
     [Fault::Loss, Fault::Duplication, Fault::Reordering, Fault::Garbling, Fault::MissedAlarm];
 
 /// The faults that clients and the operator bring about.
-const HUMAN: [Fault; 6] =
-    [Fault::PausedVat, Fault::LowQuota, Fault::Remedy, Fault::Oversized, Fault::Drill, Fault::DeadKernel];
+const HUMAN: [Fault; 6] = [
+    Fault::PausedVat,
+    Fault::LowQuota,
+    Fault::Remedy,
+    Fault::Oversized,
+    Fault::Drill,
+    Fault::DeadKernel,
+];
 
 /// The author of a storm.
 pub(crate) struct Nemesis {
@@ -266,7 +272,8 @@ impl Nemesis {
             | Fault::LowQuota
             | Fault::Remedy
             | Fault::Oversized
-            | Fault::Drill | Fault::DeadKernel => {
+            | Fault::Drill
+            | Fault::DeadKernel => {
                 unreachable!("people bring these about")
             }
             Fault::Echo => (0..self.chance.scale(1..=40)).for_each(|_| world.echo()),

@@ -70,7 +70,10 @@ impl Run {
         }
         callers.finish(WAIT_MAX);
         let saved = callers.saved;
-        assert!(saved <= most, "{saved} calls wait for kernel {dead}, which is dead, of {most} that may");
+        assert!(
+            saved <= most,
+            "{saved} calls wait for kernel {dead}, which is dead, of {most} that may"
+        );
         self.world.probes.reach(Probe::WorkedBesideDeadKernel);
 
         self.world.dead_kernel = None;

@@ -38,7 +38,8 @@ fn trade(mut chance: Chance) -> Duration {
     let (mut funds, mut calls) = (vec![[0, 0]; FIRMS], Vec::new());
     for _ in 0..4 * TRADES_A_SECOND {
         let contract = chance.index(CONTRACTS);
-        let ([buyer, seller], [qty, price]) = (pairs[contract], [(); 2].map(|()| chance.between(1..=100)));
+        let ([buyer, seller], [qty, price]) =
+            (pairs[contract], [(); 2].map(|()| chance.between(1..=100)));
         funds[buyer][0] += qty * price;
         funds[seller][1] += qty;
         let trade = json!({"qty": qty, "price": price});
@@ -64,7 +65,8 @@ fn trade(mut chance: Chance) -> Duration {
     while calls.len() + open.len() > 0 {
         if let Some(call) = calls.next() {
             let (kernel, is_trade) = (stage.home(&call), call.method == "settle");
-            let (node, call) = (stage.world.shape.placement.group(kernel)[0], stage.operation(call, None));
+            let (node, call) =
+                (stage.world.shape.placement.group(kernel)[0], stage.operation(call, None));
             let ticket = stage.world.ask(node, kernel, call, PATIENCE * 4).expect("it is up");
             open.extend(is_trade.then_some((ticket, stage.world.now())));
         }

@@ -131,15 +131,23 @@ fn reads_of_split_firms_on_64_kernels_leave_each_most_of_its_time() {
     let mut exchange = Exchange::open(64, 128, 64);
     exchange.set_pace(3);
     exchange.run(256, 6_400, ms(500));
-    let figures @ Figures { fenced, reads, failed_reads, read_p99, .. } = exchange.run(256, 6_400, ms(1_000));
-    assert!(fenced < SHARE_MAX && reads > 5_000 && failed_reads == 0 && read_p99 < ms(1_000), "{figures:?}");
+    let figures @ Figures { fenced, reads, failed_reads, read_p99, .. } =
+        exchange.run(256, 6_400, ms(1_000));
+    assert!(
+        fenced < SHARE_MAX && reads > 5_000 && failed_reads == 0 && read_p99 < ms(1_000),
+        "{figures:?}"
+    );
 }
 
 #[test]
 fn reads_of_busy_firms_do_not_halve_what_64_busy_kernels_settle() {
     let mut exchange = Exchange::open(64, 1_024, 0);
     exchange.set_pace(8);
-    let [alone, .., figures] = [0, 9_600, 9_600, 9_600].map(|reads| exchange.run(3_072, reads, ms(1_000)));
-    assert!(figures.fenced < SHARE_MAX && 3 * figures.settled > 2 * alone.settled, "{figures:?}, against {alone:?}");
+    let [alone, .., figures] =
+        [0, 9_600, 9_600, 9_600].map(|reads| exchange.run(3_072, reads, ms(1_000)));
+    assert!(
+        figures.fenced < SHARE_MAX && 3 * figures.settled > 2 * alone.settled,
+        "{figures:?}, against {alone:?}"
+    );
     assert!(figures.reads > 100 * figures.failed_reads, "{figures:?}");
 }

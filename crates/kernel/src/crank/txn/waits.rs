@@ -82,7 +82,8 @@ impl Crank<'_> {
             return self.pass_lock(lock, mode, vat);
         }
         self.fuel += LOCK_FUEL;
-        let is_rewritten = mode == Mode::Shared && lock.is_among(self.work.scope.run.thread.rewrites);
+        let is_rewritten =
+            mode == Mode::Shared && lock.is_among(self.work.scope.run.thread.rewrites);
         let mode = if is_rewritten { Mode::Exclusive } else { mode };
         match self.state.txns.locks.take(lock, mode, record.age()) {
             Ok(None) => {}
