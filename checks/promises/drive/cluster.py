@@ -30,7 +30,7 @@ def _thread_states(pid):
     return states
 
 
-def _free_address():
+def free_address():
     """Below the ports that the system gives to connections, one of which would take it during a restart."""
     while True:
         with contextlib.suppress(OSError), socket.create_server(("127.0.0.1", random.randrange(10_000, 20_000))) as listener:
@@ -46,13 +46,15 @@ class Cluster:
         self.tls, self.headers, self.credentials = None, {}, {}
         self.witness, self.store = open_witness(record), folder / "store"
 
-    def found(self, story, network=Network, restore=None):
-        self.story = story
-        flags = dict(nodes=story.nodes, replicas=story.replicas, kernels=story.kernels, port=0, dir=self.folder / "dev")
-        flags |= {"restore": restore} if restore else {"app": self.programs.app}
+    def found(self, story, network=Network, restore=None, is_resumed=False):
+        """Only a new cluster of today's format gets Tidewater and the crier."""
+        self.story, self.program = story, self.programs.earlier if story.is_old else self.programs.crank
+        has_apps = not (restore or is_resumed or story.is_old)
+        flags = {} if is_resumed else dict(nodes=story.nodes, replicas=story.replicas, kernels=story.kernels, port=0)
+        flags |= {name: value for name, value in dict(dir=self.folder / "dev", restore=restore, sites=story.sites, app=has_apps and self.programs.app).items() if value}
         flags |= {"checkpoint-bytes": 30_000, "key-window-ms": story.key_window_ms, "run-threads": 2, "io-threads": 1, "archive-threads": 2}
         flags |= {"allow-outbound": self.witness} | ({"archive": self.store, "local-batches": 20} if story.archived else {})
-        command = [self.programs.earlier if story.is_old else self.programs.crank, "dev", "--allow-faults", *["--secure"] * story.secure, *(f"--{name}={value}" for name, value in flags.items())]
+        command = [self.program, "dev", "--allow-faults", *["--secure"] * story.secure, *(f"--{name}={value}" for name, value in flags.items())]
         with open(self.folder / "dev.log", "w") as log:
             self.dev = subprocess.Popen(command, stdout=log, stderr=log, env=self.environment)
         described = self.folder / "dev" / "cluster.json"
@@ -65,13 +67,13 @@ class Cluster:
         self.nodes = {node["id"]: node for node in description["nodes"]}
         self.ids, self.kernels = sorted(self.nodes), range(story.kernels)
         self.network = network({id: node["peer"] for id, node in self.nodes.items()}, self.record)
-        if not restore:
+        if has_apps:
             self.record.wait("commands", "a second app is deployed", lambda: self.crank("deploy", self.programs.crier)["exit"] == 0)
 
     def add_node(self, disk=None):
         """Starts a newcomer with the last founder's command. It has no clients of its own, and no proxies."""
         id, last = max(self.nodes) + 1, self.nodes[self.ids[-1]]
-        own = {"--data-dir": str(disk or self.folder / f"newcomer-{id}"), "--http": _free_address(), "--advertise": _free_address()}
+        own = {"--data-dir": str(disk or self.folder / f"newcomer-{id}"), "--http": free_address(), "--advertise": free_address()}
         command = [own.get(flag, word) for flag, word in zip([None, *last["command"]], last["command"])]
         self.nodes[id] = {"command": command, "data_dir": own["--data-dir"], "url": f"{'https' if self.tls else 'http'}://{own['--http']}"}
         self.set_machine(id)
@@ -87,7 +89,10 @@ class Cluster:
         self.start(*self.ids)
 
     def command(self, id):
-        command = self.nodes[id]["command"] + (["--via", self.network.detours_of(id)] if id in self.ids else [])
+        """The proxies here take the place of those that `crank dev` puts between sites."""
+        words = self.nodes[id]["command"]
+        command = [word for flag, word in zip([None, *words], words) if "--via" not in (flag, word)]
+        command += (["--via", self.network.detours_of(id)] if id in self.ids else [])
         return command + ["--request-timeout-ms", str(REQUEST_TIMEOUT_MS)]
 
     def start(self, *ids):
@@ -147,7 +152,7 @@ class Cluster:
     def crank(self, *arguments, program=None):
         """Runs a command, and gives its exit status with what it reported."""
         done = subprocess.run(
-            [program or self.programs.crank, "--json", *map(str, arguments)],
+            [program or self.program, "--json", *map(str, arguments)],
             env=self.environment | self.credentials | {"CRANK_URL": self.urls(), "CRANK_TIMEOUT_MS": str(PATIENCE_S * 1000)},
             capture_output=True, text=True, timeout=5 * PATIENCE_S,
         )

@@ -28,6 +28,7 @@ class Story:
     key_window_ms: int = KEY_WINDOW_MS
     beforehand: tuple = ()
     is_old: bool = False
+    sites: int = 0
 
 
 FAILURES = (

@@ -6,7 +6,7 @@ where the promise held, and a description where it did not.
 
 from functools import partial
 
-from . import answers, availability, clearing, hard, lockers, messages, order, outside, purses, reads, requests, scopes
+from . import answers, availability, clearing, hard, lockers, messages, order, outside, purses, reads, requests, scopes, serial, survival
 from .history import History
 from .observed import observed, together
 
@@ -96,21 +96,30 @@ LOCKER_RULES = {
     "remedies": ("each remedy for an incident does what it says, once", together(lockers.remedies, observed("remedies"))),
     "versions": ("the right version runs, and old code loses nothing of the new", together(lockers.versions, observed("versions"))),
     "restores": ("a restore has all from before its export, and runs the rest once", together(partial(lockers.errands, promise="restores"), partial(lockers.payments, promise="restores"), observed("restores"))),
-    "builds": ("a change of build and rules loses, repeats and alters nothing", together(partial(lockers.errands, promise="builds"), observed("builds"))),
+    "builds": ("an upgrade of the format loses, repeats and alters nothing", together(partial(lockers.errands, promise="builds"), observed("builds"))),
     "repairs": ("the repair of lost batches needs consent, and repeats nothing", together(partial(lockers.payments, promise="repairs"), observed("repairs"))),
     "scopes": ("a client reaches just what its scopes name, and only its own requests", together(scopes.scopes, observed("scopes"))),
     "roles": ("every route refuses the roles that may not use it", scopes.roles),
 }
+# These judge the scribes' clusters.
+SCRIBE_RULES = {
+    "transactions": ("1, 3: a transaction of any shape is whole, in program order, with one answer", together(serial.whole, survival.kept_answers, observed("transactions"))),
+    "serial-order": ("1, 4: transactions and reads have one order, which agrees with real time", serial.serial_order),
+    "one-time": ("a transaction reads one time, which never goes back, and no timer is early", serial.one_time),
+    "redo": ("after a recovery each request keeps its answer, is lost, or is listed", together(survival.redo, observed("redo"))),
+    "sites": ("the loss of a site loses nothing, and no site confirms by itself", together(survival.sites, observed("sites"))),
+    "sinks": ("a sink's table has each event that stands, once and in order", together(survival.sinks, observed("sinks"))),
+}
 FOR_EVERY_CLUSTER = {"recovers", "stays-up", "commands"}
 # These take it that no key expires and no firm splits. Every other rule judges the hard cases too.
 ORDINARY_ONLY = {"saved", "all-or-nothing", "one-answer", "right-answer", "named-batch", "notices", "delayed", "shape", "events", "numbers", "calls-out"}
-ALL_RULES = RULES | HARD_RULES | LOCKER_RULES
+ALL_RULES = RULES | HARD_RULES | LOCKER_RULES | SCRIBE_RULES
 
 
 def _judges(name, history):
-    if history.has_lockers:
-        return name in LOCKER_RULES or name in FOR_EVERY_CLUSTER
-    return name not in (ORDINARY_ONLY if history.is_hard else HARD_RULES)
+    if history.has_lockers or history.has_scribes:
+        return name in (LOCKER_RULES if history.has_lockers else SCRIBE_RULES) or name in FOR_EVERY_CLUSTER
+    return name not in SCRIBE_RULES and name not in (ORDINARY_ONLY if history.is_hard else HARD_RULES)
 
 
 def weigh(name, histories):
@@ -129,4 +138,4 @@ def weigh(name, histories):
     return evidence, complaints if evidence or complaints else ["never exercised"]
 
 
-__all__ = ["ALL_RULES", "HARD_RULES", "LOCKER_RULES", "RULES", "History", "weigh"]
+__all__ = ["ALL_RULES", "HARD_RULES", "LOCKER_RULES", "RULES", "SCRIBE_RULES", "History", "weigh"]

@@ -5,10 +5,9 @@ A forgery returns the event that it objects to (or `None`, to add one) and what 
 
 import copy
 
-from . import ALL_RULES, HARD_RULES, History, hard, purses, weigh
-from .locker_lies import LIES
+from . import ALL_RULES, HARD_RULES, LOCKER_RULES, SCRIBE_RULES, History, hard, locker_lies, purses, scribe_lies, weigh
 
-FORGERIES = [(rule, lie.__name__.replace("_", " "), lie) for rule, lies in LIES.items() for lie in lies]
+FORGERIES = [(rule, lie.__name__.replace("_", " "), lie) for rule, lies in (locker_lies.LIES | scribe_lies.LIES).items() for lie in lies]
 
 
 def forges(*rules):
@@ -35,6 +34,15 @@ def _shift(read, trade, times):
     result = read["body"]["result"]
     moved = {"settled_qty": result["settled_qty"] + times * trade.args["qty"], "settled_count": result["settled_count"] + times}
     return _changed(read, "body", "result", to=result | moved)
+
+
+def _without(history, read, trade):
+    """A copy of a firm's read, which lacks one trade."""
+    symbol, forged = trade.actor.split("/")[1], copy.deepcopy(read)
+    sign, holdings = 1 if symbol in history.openings[read["actor"]].args["holdings"] else -1, forged["body"]["result"]["holdings"]
+    holdings[symbol] = holdings.get(symbol, 0) + sign * trade.args["qty"]
+    forged["body"]["result"]["cash"] -= sign * trade.args["qty"] * trade.args["price"]
+    return forged
 
 
 def _settled(history):
@@ -137,6 +145,17 @@ def a_deposed_leader_reads(history):
 @forges("named-batch")
 def min_batch_is_ignored(history):
     return history.reads[0], history.reads[0] | {"min_batch": history.reads[0]["body"]["batch"] + 1}
+
+
+@forges("named-batch")
+def a_read_excuses_the_lack_of_a_stored_trade_by_its_batches(history):
+    read, trade = next(
+        (read, trade) for read, shown, _ in history.views if read.get("closing") and "batches" not in read["body"]
+        for trade in shown if trade.answer["body"]["kernel"] != read["body"]["kernel"]
+    )
+    forged = _without(history, read, trade)
+    forged["body"]["batches"] = [{"kernel": trade.answer["body"]["kernel"], "batch": 1}]
+    return None, forged
 
 
 @forges("only-diverged")
@@ -306,11 +325,7 @@ def a_read_has_a_trade_but_not_one_that_ended_before_it_began(history):
         (read, first) for read, shown, _ in history.views if "batches" in read["body"]
         for first in shown if first.answer and any(first.answer["end"] < second.start for second in shown)
     )
-    symbol, sign = first.actor.split("/")[1], 1 if first.actor.split("/")[1] in history.openings[read["actor"]].args["holdings"] else -1
-    forged = copy.deepcopy(read) | {"start": first.start}
-    forged["body"]["result"]["holdings"][symbol] += sign * first.args["qty"]
-    forged["body"]["result"]["cash"] -= sign * first.args["qty"] * first.args["price"]
-    return read, forged
+    return read, _without(history, read, first) | {"start": first.start}
 
 
 @forges("frozen-firms")
@@ -462,7 +477,7 @@ def examine(histories, rules):
     """Like a rule: yields `None` for each lie that was caught."""
     for rule, name, forgery in FORGERIES:
         if rule in rules:
-            suited = [history for history in histories if (history.is_hard, history.has_lockers) == (rule in HARD_RULES, rule in LIES)]
+            suited = [history for history in histories if (history.is_hard, history.has_lockers, history.has_scribes) == (rule in HARD_RULES, rule in LOCKER_RULES, rule in SCRIBE_RULES)]
             yield None if any(_is_caught(rule, forgery, history) for history in suited) else f"`{rule}` does not notice that {name}"
     for rule in rules:
         yield None if weigh(rule, [History("empty", [])])[1] else f"`{rule}` passes with no evidence"

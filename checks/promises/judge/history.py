@@ -46,6 +46,7 @@ class History:
             self.of[event["kind"]].append(event)
         self.is_hard = any(each.get("hard") for each in self.of["begin"])
         self.has_lockers = any(each.get("lockers") for each in self.of["begin"])
+        self.has_scribes = any(each.get("scribes") for each in self.of["begin"])
         self.attempts = self.of["attempt"]
         self.kernel_of = {route["actor"]: route["kernel"] for route in self.of["route"]}
         self.reads = [each for each in self.attempts if each["op"] == "read" and each["status"] == 200]

@@ -9,14 +9,14 @@ from .lockers import Event, by_word, deeds
 Forged = tuple[Event | None, Event]
 
 
-def _with_result(event: Event, result: Any) -> Forged:
+def with_result(event: Event, result: Any) -> Forged:
     return event, event | {"body": event["body"] | {"result": result}}
 
 
 def _recounted(read: Event, word: str, count: int) -> Forged:
     result = read["body"]["result"]
     counts = dict(result["counts"]) | {word: count}
-    return _with_result(read, result | {"counts": list(counts.items())})
+    return with_result(read, result | {"counts": list(counts.items())})
 
 
 def _last_read(history: Any, locker: str, moment: str = "") -> Event:
@@ -24,13 +24,15 @@ def _last_read(history: Any, locker: str, moment: str = "") -> Event:
     return [each for each in reads if (each["locker"], each["moment"]) == (locker, moment)][-1]
 
 
-def _first(history: Any, kind: str, **members: Any) -> Event:
+def first_of(history: Any, kind: str, **members: Any) -> Event:
     events: list[Event] = history.of[kind]
     return next(each for each in events if members.items() <= each.items())
 
 
 def _of_a_first_life(history: Any) -> Any:
-    return _first(history, "deed", name="put", actor=deeds(history, "destroy")[0]["actor"])["args"]
+    return first_of(history, "deed", name="put", actor=deeds(history, "destroy")[0]["actor"])[
+        "args"
+    ]
 
 
 def an_undo_reaches_a_successor(history: Any) -> Forged:
@@ -41,30 +43,32 @@ def an_undo_reaches_a_successor(history: Any) -> Forged:
 def a_destroyed_actor_comes_back(history: Any) -> Forged:
     parcel = _of_a_first_life(history)
     read = _last_read(history, parcel["locker"])
-    return _with_result(read, {"life": parcel["life"], "counts": []})
+    return with_result(read, {"life": parcel["life"], "counts": []})
 
 
 def a_retried_letter_arrives_twice(history: Any) -> Forged:
-    return (mended := _first(history, "mended", name="post", remedy="retry")), mended | {"count": 2}
+    return (mended := first_of(history, "mended", name="post", remedy="retry")), mended | {
+        "count": 2
+    }
 
 
 def a_decision_is_forgotten(history: Any) -> Forged:
-    mended = _first(history, "mended", remedy="succeed")
+    mended = first_of(history, "mended", remedy="succeed")
     return mended, mended | {"polled": {"status": 500}}
 
 
 def old_code_loses_a_new_field(history: Any) -> Forged:
-    return _with_result(deeds(history, "relabel")[-1], None)
+    return with_result(deeds(history, "relabel")[-1], None)
 
 
 def a_task_ends_on_new_code(history: Any) -> Forged:
     switch = history.of["switch"][0]
-    return _with_result(by_word(history)[switch["waiting"][0]][-1], switch["version"])
+    return with_result(by_word(history)[switch["waiting"][0]][-1], switch["version"])
 
 
 def old_code_runs_after_a_deploy(history: Any) -> Forged:
     deployed = history.of["switch"][0]["at"]
-    return _with_result(next(it for it in deeds(history, "put") if it["start"] > deployed), 1)
+    return with_result(next(it for it in deeds(history, "put") if it["start"] > deployed), 1)
 
 
 def _first_errand(history: Any) -> list[Event]:
@@ -88,36 +92,36 @@ def a_key_names_another_request(history: Any) -> Forged:
 
 
 def a_lost_payment_is_made_again(history: Any) -> Forged:
-    called = _first(history, "called", body=history.of["lost payment"][0]["word"])
+    called = first_of(history, "called", body=history.of["lost payment"][0]["word"])
     return None, called | {"key": "forged"}
 
 
 def a_repair_runs_twice(history: Any) -> Forged:
-    seen = _first(history, "observation", what="nothing has run twice")
+    seen = first_of(history, "observation", what="nothing has run twice")
     return seen, seen | {"observed": dict.fromkeys(seen["observed"], 2)}
 
 
 def a_read_gets_past_its_scopes(history: Any) -> Forged:
-    return (read := _first(history, "access", way="read", status=403)), read | {"status": 200}
+    return (read := first_of(history, "access", way="read", status=403)), read | {"status": 200}
 
 
 def a_forbidden_call_takes_effect(history: Any) -> Forged:
-    call = _first(history, "access", way="call", status=403)
+    call = first_of(history, "access", way="call", status=403)
     return _recounted(_last_read(history, call["target"].split("/")[1], "guarded"), call["word"], 1)
 
 
 def a_feed_shows_another_topic(history: Any) -> Forged:
-    feed = _first(history, "shown", way="feed", scopes=["locker/ann/*", "locker/bob/@put"])
+    feed = first_of(history, "shown", way="feed", scopes=["locker/ann/*", "locker/bob/@put"])
     return feed, feed | {"shown": ["locker/bob/@seen"]}
 
 
 def an_operator_may_deploy(history: Any) -> Forged:
-    guard = _first(history, "guard", method="post", route="/v1/apps")
+    guard = first_of(history, "guard", method="post", route="/v1/apps")
     return guard, guard | {"roles": ["operator", "admin"], "refusals": {}}
 
 
 def a_route_has_no_guard(history: Any) -> Forged:
-    guard = _first(history, "guard", route="/v1/vats/pause")
+    guard = first_of(history, "guard", route="/v1/vats/pause")
     return guard, guard | {"refusals": {"auditor": 400}}
 
 

@@ -1,5 +1,6 @@
-"""A cluster that an earlier build has founded is upgraded under load, as the manual says."""
+"""A cluster that the program of the last format has founded is upgraded, as the manual says."""
 
+import dataclasses
 import json
 import shutil
 import signal
@@ -8,6 +9,7 @@ import time
 from pathlib import Path
 from typing import Any
 
+from ..cluster import Cluster
 from .desk import Desk
 from .errands import Errands
 
@@ -23,46 +25,50 @@ def build_as_of_old(programs: Any) -> Path:
     return folder / "target/apps/lockers.wasm"
 
 
-def _restart_on(desk: Desk, node: int, program: Path) -> None:
-    desk.cluster.kill(node, how=signal.SIGTERM)
-    desk.cluster.nodes[node]["command"][0] = str(program)
-    desk.cluster.start(node)
+def _upgrade(desk: Desk) -> None:
+    old = desk.cluster
+    old.kill(*old.ids, how=signal.SIGTERM)
+    old.stop()
+    new = Cluster(old.programs, old.folder / "upgraded", desk.record)
+    new.folder.mkdir()
+    upgrade = ["upgrade", "--old", old.program, old.folder / "dev", new.folder / "dev"]
+    said = old.crank(*upgrade, program=old.programs.crank)
+    desk.record.observe("builds", "the upgrade", {"exit": 0}, said)
+    desk.turn_to(new)
+    new.found(dataclasses.replace(old.story, is_old=False), is_resumed=True)
+    new.move_behind_proxies()
     desk.await_nodes()
 
 
-def change_builds_and_rules(desk: Desk) -> None:
-    cluster, observe = desk.cluster, desk.record.observe
-    old, new = cluster.programs.earlier, cluster.programs.crank
-    first, *others, last = desk.chance.sample(cluster.ids, len(cluster.ids))
+def change_formats(desk: Desk) -> None:
     errands, token = Errands(desk, "builds"), desk.bearer("auditor", "auditor")
-
-    def newest_rules() -> int:
-        return int(max(each["rules"] for each in desk.ask("GET", "/v1/nodes")["body"]["nodes"]))
-
-    old_rules = newest_rules()
     with desk.meanwhile(errands.send_each):
-        errands.send_each()
-        for node, program in [(first, new), (first, old), *((it, new) for it in (first, *others))]:
-            _restart_on(desk, node, program)
-        desk.record.wait("builds", "a node knows new rules", lambda: newest_rules() > old_rules)
-        early = desk.ask("POST", "/v1/rules", {"rules": old_rules + 1})
-        observe("builds", "new rules are refused beside an old node", {"status": 409}, early)
-        _restart_on(desk, last, new)
-        with desk.meanwhile(desk.fault):
-            desk.order("builds", "rules", old_rules + 1)
+        desk.fault()
+    errands.send_each()
+    _upgrade(desk)
+    cluster, observe = desk.cluster, desk.record.observe
+    # Within a format, nodes restart one at a time.
+    with desk.meanwhile(errands.send_each):
+        for node in cluster.ids:
+            cluster.kill(node, how=signal.SIGTERM)
+            cluster.start(node)
+            desk.await_nodes()
     errands.close(time.monotonic())
     errands.read_all("kept")
     errands.repeat_all()
     errands.read_all("repeated")
 
-    for kernel in cluster.kernels:
-        standing = desk.ask("GET", f"/v1/kernels/{kernel}/standing", Authorization=token)
-        observe("builds", "an old token sees new rules", {"rules": old_rules + 1}, standing["body"])
+    listed = desk.ask("GET", "/v1/nodes", Authorization=token)
+    observe("builds", "an old token works", {"status": 200}, listed)
+    unknown = {"rules": max(each["rules"] for each in listed["body"]["nodes"]) + 1}
+    early = desk.ask("POST", "/v1/rules", unknown)
+    observe("builds", "rules that no node knows", {"body": {"outcome": "refused"}}, early)
     export, receipts = cluster.folder / "export", cluster.folder / "receipts.ndjson"
     receipts.write_text("".join(json.dumps(each) + "\n" for each in desk.receipts))
     desk.order("builds", "history", "export", export)
     replay = ["replay", export, "--from-start", "--receipts", receipts]
     whole = {"exit": 0, "report": {"receipts": len(desk.receipts)}}
-    observe("builds", "a replay bears out every receipt", whole, cluster.crank(*replay))
-    refused = cluster.crank(*replay, program=old)
+    said = cluster.crank(*replay, "--old", cluster.programs.earlier)
+    observe("builds", "a replay bears out every receipt", whole, said)
+    refused = cluster.crank(*replay, program=cluster.programs.earlier)
     observe("builds", "the old program cannot replay", {"exit": {"one of": [1, 2]}}, refused)

@@ -32,6 +32,12 @@ class Desk:
         """No name is the beginning of another."""
         return f"{stem}{next(self._numbers):05}"
 
+    def name_on(self, actor_type: str, kernel: int) -> str:
+        while True:
+            name = self.name(actor_type[0])
+            if self.ask("GET", f"/v1/route/{actor_type}/{name}")["body"]["kernel"] == kernel:
+                return name
+
     def ask(self, method: str, path: str, body: Any = None, **headers: str) -> Event:
         start, text = time.monotonic(), None if body is None else json.dumps(body)
         seen = self.client.ask(method, path, text, {"Idempotency-Key": fresh_key()} | headers)

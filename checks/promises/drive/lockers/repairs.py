@@ -2,51 +2,61 @@
 
 import shutil
 
-from .desk import Desk
+from .desk import Desk, Event
 from .remedies import meet_a_jam
 from .restores import decide_on_payment
 
 
-def _name_on(desk: Desk, actor_type: str, kernel: int) -> str:
-    while True:
-        name = desk.name(actor_type[0])
-        if desk.ask("GET", f"/v1/route/{actor_type}/{name}")["body"]["kernel"] == kernel:
-            return name
+def single_replica(desk: Desk) -> tuple[int, int]:
+    """A kernel and its node. Each has one replica here, so an old disk takes back no other."""
+    seen = desk.ask("GET", "/v1/cluster")["body"]
+    loser = next(each for each in seen["kernels"] if each["wanted"] != seen["control"]["wanted"])
+    (node,) = loser["wanted"]
+    return loser["id"], node
+
+
+def copy_disk(desk: Desk, node: int) -> None:
+    desk.cluster.kill(node)
+    shutil.copytree(desk.cluster.disk(node), desk.cluster.folder / "old-disk")
+    desk.cluster.start(node)
+    desk.await_nodes()
+
+
+def recover_on_copy(desk: Desk, promise: str, kernel: int, node: int) -> Event:
+    """Gives the recovery's report."""
+    cluster = desk.cluster
+    cluster.kill(node)
+    shutil.rmtree(cluster.disk(node))
+    shutil.move(cluster.folder / "old-disk", cluster.disk(node))
+    cluster.start(node)
+    desk.record.wait(
+        promise,
+        "a kernel on an old disk is shut, since its peers know of later batches",
+        lambda: str(desk.client.replicas(node).get(kernel, {}).get("reason")).startswith("shut"),
+        lambda: desk.client.replicas(node),
+    )
+    report: Event = desk.order(promise, "recover")
+    desk.order(promise, "recover", "--accept", report["hash"])
+    desk.await_nodes()
+    return report
 
 
 def lose_batches_and_repair(desk: Desk) -> None:
-    """Each kernel has one replica here, so one old disk takes back one kernel and no other."""
     cluster, observe = desk.cluster, desk.record.observe
-    seen = desk.ask("GET", "/v1/cluster")["body"]
-    loser = next(each for each in seen["kernels"] if each["wanted"] != seen["control"]["wanted"])
-    lost, (node,) = loser["id"], loser["wanted"]
+    lost, node = single_replica(desk)
     sound = (lost + 1) % len(cluster.kernels)
-    here, there = (desk.open(_name_on(desk, "locker", kernel)) for kernel in (lost, sound))
-    near, far = (f"porter/{_name_on(desk, 'porter', kernel)}" for kernel in (lost, sound))
+    here, there = (desk.open(desk.name_on("locker", kernel)) for kernel in (lost, sound))
+    near, far = (f"porter/{desk.name_on('porter', kernel)}" for kernel in (lost, sound))
     stalled = meet_a_jam(desk, near, "deliver")["args"]
 
-    cluster.kill(node)
-    shutil.copytree(cluster.disk(node), cluster.folder / "old-disk")
-    cluster.start(node)
-    desk.await_nodes()
+    copy_disk(desk, node)
     gone, stands = desk.parcel(here), desk.parcel(there)
     desk.call(far, "post", gone)
     sent = desk.call(near, "post", stands)
     for parcel in (gone, stands):
         desk.await_count("repairs", parcel)
     payment = desk.call(near, "pay", [desk.name("w"), cluster.witness], "payment")
-    cluster.kill(node)
-    shutil.rmtree(cluster.disk(node))
-    shutil.move(cluster.folder / "old-disk", cluster.disk(node))
-    cluster.start(node)
-    desk.record.wait(
-        "repairs",
-        "a kernel on an old disk is shut, since its peers know of later batches",
-        lambda: str(desk.client.replicas(node).get(lost, {}).get("reason")).startswith("shut"),
-        lambda: desk.client.replicas(node),
-    )
-    desk.order("repairs", "recover", "--accept", desk.order("repairs", "recover")["hash"])
-    desk.await_nodes()
+    recover_on_copy(desk, "repairs", lost, node)
 
     desk.await_count("repairs", gone)
     is_left = stands["word"] in desk.counts(stands["locker"])

@@ -23,7 +23,7 @@ SCENES = (
 STORIES = (
     Story("tended", 3, 3, 3, SCENES, secure=True),
     Story("mended", 3, 1, 3, (repairs.lose_batches_and_repair,)),
-    Story("aged", 3, 3, 3, (builds.change_builds_and_rules, *SCENES[:3]), secure=True, is_old=True),
+    Story("aged", 3, 3, 3, (builds.change_formats, *SCENES[:3]), secure=True, is_old=True),
 )
 
 

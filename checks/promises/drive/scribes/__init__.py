@@ -1,0 +1,1 @@
+"""The scribes: transactions of any shape, through faults, a recovery and the loss of sites."""
