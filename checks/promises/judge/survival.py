@@ -77,5 +77,6 @@ def sinks(history: Any) -> Verdicts:
         places = [-1, *(place.get((row["cursor"], row["word"]), -1) for row in table["rows"])]
         for (last, own), row in zip(itertools.pairwise(places), table["rows"], strict=True):
             yield None if last < own else f"the feed does not go on with {row}"
-        if not history.of["recovery"]:
-            yield f"nothing was lost: {table['retracted']}" if table["retracted"] else None
+        # A promotion may take an event back and publish it anew, though it loses nothing.
+        if not history.of["recovery"] and not history.of["promotion"]:
+            yield f"with no recovery: {table['retracted']}" if table["retracted"] else None

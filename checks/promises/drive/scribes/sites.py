@@ -99,5 +99,7 @@ def promote_the_standbys(work: Work) -> None:
     cluster.ids = left
     _confirm_nothing(work, left)
     recover = ["recover", "--dead", "site:b"]
-    desk.order("sites", *recover, "--accept", desk.order("sites", *recover)["hash"])
+    report = desk.order("sites", *recover)
+    desk.record.add("promotion", report=report)
+    desk.order("sites", *recover, "--accept", report["hash"])
     _serve(work, left)

@@ -38,6 +38,7 @@ def _play(story: Story, work: Work, sinks: Sinks) -> None:
             print(f"{story.name}: {scene.__name__.replace('_', ' ')}", file=sys.stderr, flush=True)
             desk.record.add("scene", name=scene.__name__)
             scene(work)
+            time.sleep(desk.chance.uniform(0, 3))
     work.close()
     sinks.close()
     for node in desk.cluster.ids:
