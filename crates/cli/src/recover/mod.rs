@@ -210,7 +210,8 @@ impl Options {
         let tokens = Tokens::of(members, (&found.stores, &old), found.promotion.is_some())?;
         found.warnings.extend(tokens.warning());
         // Two runs that would install other maps, or have read other sources, must not be taken for one.
-        let given = (&old, dead, &self.from, &self.add, &tokens);
+        let stores = (members.stores(), found.stores.len());
+        let given = (&old, dead, &self.from, &self.add, &tokens, stores);
         let given = postcard::to_allocvec(&given)?;
         let generation_of = |hash: Hash| Generation {
             number: old.generation().number + 1,

@@ -182,6 +182,20 @@ fn a_kernel_whose_checkpoint_rests_on_anothers_log_needs_no_older_history() {
     assert!(is_open(&cluster, &firm));
 }
 
+#[test]
+fn a_run_that_has_the_store_again_is_not_taken_for_one_without_it() {
+    let store = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let place = store.path().to_str().unwrap();
+    let mut cluster = setup(3, 1).flags(["--archive", place]).start().unwrap();
+    (1..=3).for_each(|node| cluster.remove_flag(node, "--archive").unwrap());
+    lose_all_disks_but_the_third(&mut cluster);
+    try_to_recover(&cluster, &[]).unwrap();
+    cluster.kill(&[3]).and_then(|()| cluster.set_flag(3, "--archive", place)).unwrap();
+    cluster.restart(&[3]).unwrap();
+    try_to_recover(&cluster, &[]).unwrap();
+    assert_eq!(sent_to(&cluster, 3).len(), 2);
+}
+
 /// The nodes' indexes answer, since nothing else can.
 #[test]
 fn a_recovery_needs_no_store_and_claims_no_empty_place() {
