@@ -172,6 +172,8 @@ pub(crate) struct Thread {
     /// Whether a part other than the root has changed anything, even in a call that is dropped.
     pub has_changes: bool,
     pub refusals: Refusals,
+    /// The locks that it takes to write even when it reads, as earlier attempts have taught it.
+    pub rewrites: Names,
 }
 
 /// On which kernels handlers have read [the time](crate::crank::txn::time).
@@ -392,6 +394,8 @@ pub(crate) enum Setback {
     Destroys(Names),
     /// It rests on a refusal that [needed a lock](crate::crank::txn::refusal_order).
     UnlockedRefusal(Locking),
+    /// It writes what it has read under this lock before a call, and an older transaction has read that too.
+    Rewrites(Names),
 }
 
 impl Setback {
@@ -543,6 +547,7 @@ impl fmt::Display for Setback {
             Self::StandsStill(_) => "it may be cancelled",
             Self::Checked(_) => "it has checked whether its deadline was extended",
             Self::Destroys(_) => "it destroys the recipient of one of its events",
+            Self::Rewrites(_) => "it writes what an older transaction has read too",
         })
     }
 }

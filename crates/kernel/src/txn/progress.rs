@@ -55,6 +55,7 @@ pub(crate) struct Mark {
     pub thread: Thread,
     pub cursor: usize,
     pub asks: u32,
+    pub timers: u64,
     pub loops: u32,
     pub changed_bytes: u64,
     /// For each of the handlers that wait around it.
@@ -68,12 +69,12 @@ pub(crate) struct Mark {
 #[derive(Debug, Clone, Serialize, Deserialize)]
 pub(crate) enum Position {
     /// Nothing.
-    AtMark,
+    Mark,
     /// The number of the next call, and the outcomes of the earlier ones.
-    AtCall(usize, Outcomes),
-    AtAsk(Box<Handler>, Guest),
+    Call(usize, Outcomes),
+    Ask(Box<Handler>, Guest),
     /// The guest has ended.
-    AtForward(Box<Handler>),
+    Forward(Box<Handler>),
 }
 
 /// The kernel's side of a handler.
@@ -105,12 +106,12 @@ impl Progress {
     /// About how much memory it takes.
     pub fn bytes(&self) -> u64 {
         let of_position = |it: &Position| match it {
-            Position::AtCall(_, outcomes) => {
+            Position::Call(_, outcomes) => {
                 size_of_val(&outcomes[..])
                     + outcomes.iter().flatten().map(|it| it.result.len()).sum::<usize>()
             }
-            Position::AtAsk(_, guest) => guest.0.parts().2.len(),
-            Position::AtMark | Position::AtForward(_) => 0,
+            Position::Ask(_, guest) => guest.0.parts().2.len(),
+            Position::Mark | Position::Forward(_) => 0,
         };
         self.loops.iter().map(|it| (size_of::<Loop>() + of_position(&it.position)) as u64).sum()
     }
