@@ -35,6 +35,8 @@ pub(crate) struct Running {
     pub told: Option<Time>,
     /// Whether a cancel has failed its task instead.
     pub is_cancelled: bool,
+    /// Whether it was kept from its task while a cancel is undecided. It may never be given back.
+    pub is_kept_back: bool,
 }
 
 /// A message that is a step.
@@ -128,7 +130,7 @@ impl State {
             _ => StepKind::Message,
         };
         let head = StepHead {
-            name: name_of_start(start.lineage, start.envelope.to),
+            name: name_of_start(start.alias.unwrap_or(start.lineage), start.envelope.to),
             request: start.origin.account.tag(),
             kind,
             is_escrows: start.is_escrows() && start.transfer_aim().is_none(),
@@ -157,7 +159,7 @@ impl State {
         let (is_escrows, is_reply) = (purpose.is_escrows(), verdict.is_some());
         let which = u64::from(call.0) << 2 | u64::from(is_escrows) << 1 | u64::from(is_reply);
         let head = StepHead {
-            name: xxh3_64([task.lineage.to_bytes(), which.to_le_bytes()].as_flattened()),
+            name: xxh3_64([task.alias().to_bytes(), which.to_le_bytes()].as_flattened()),
             request: task.origin.account.tag(),
             kind: StepKind::Resumption,
             is_escrows,
@@ -194,14 +196,16 @@ impl Crank<'_> {
         }
         let moment = self.state.handler_log.is_some().then(|| self.state.moment());
         let notices = self.work.notices.len();
-        let (nothing_left, told, is_cancelled) = Default::default();
+        let (name, (nothing_left, told, is_cancelled, is_kept_back)) =
+            (head.name, Default::default());
         self.work.step =
-            Some(Box::new(Running { name: head.name, turn, nothing_left, told, is_cancelled }));
+            Some(Box::new(Running { name, turn, nothing_left, told, is_cancelled, is_kept_back }));
         self.act_on(message)?;
         let values = self.values_of_step();
-        let Running { nothing_left, is_cancelled, .. } =
+        let Running { nothing_left, is_cancelled, is_kept_back, .. } =
             *self.work.step.take().expect("steps do not nest");
-        let is_over = !self.work.scope.is_interrupted() && self.held_back.is_none();
+        let is_over =
+            !self.work.scope.is_interrupted() && self.held_back.is_none() && !is_kept_back;
         if is_over {
             self.state.turns.spend(head.name);
             self.note_task_for_cancel(head.name, message)?;
@@ -242,6 +246,7 @@ impl Crank<'_> {
         let scope = &mut self.work.scope;
         let txn = scope.record.id();
         let Some(root) = &mut scope.record.root else {
+            self.observe(|trace| trace.is_held_back = true);
             let number = self.state.head.next_number();
             return self.state.hold(head, number, turns::Waiter::Message(message.clone()));
         };
@@ -339,7 +344,7 @@ impl Crank<'_> {
     #[cold]
     pub fn log_cancel(&mut self, task: &Task) -> Result<(), Fault> {
         let name =
-            name_of_cancel(name_of_start(task.lineage, open_start(&task.start)?.envelope.to));
+            name_of_cancel(name_of_start(task.alias(), open_start(&task.start)?.envelope.to));
         let (request, vat, kind) = (task.origin.account.tag(), task.name().1, StepKind::Resumption);
         let (moment, (time, seed)) = (self.state.moment(), self.values_of_run());
         let log = &mut self.state.handler_log.as_mut().expect("a log is kept").entries;

@@ -3,11 +3,13 @@
 //! A message is encoded once, by the crank that sends it. From then on queues, packets and
 //! checkpoints share or copy those bytes, and only the crank that delivers it reads them.
 
+use std::ops::RangeInclusive;
+
 use crank_abi::{CallId, Caller, Cause, Envelope, Failure, TimerId, VatId, home_id};
 use serde::{Deserialize, Serialize};
 
 use crate::admission::keys::Claim;
-use crate::api::id::{ModuleTag, TaskId};
+use crate::api::id::{InVat, ModuleTag, TaskId};
 use crate::api::origin::{Account, Origin};
 use crate::api::slots::Slots;
 use crate::checkpoint::stored::Stored;
@@ -78,6 +80,11 @@ impl Message {
         Letter::time_of(self.letter.unchecked())
     }
 
+    /// The [alias](Start::alias) of a start.
+    pub fn alias(&self) -> Option<Lineage> {
+        Letter::alias_of(self.letter.unchecked())
+    }
+
     pub fn open(&self) -> Result<Letter<'_>, Fault> {
         Letter::read(self.letter.read()?).ok_or_else(not_a_letter)
     }
@@ -122,6 +129,9 @@ pub(crate) struct Start<'a> {
     pub envelope: Envelope<'a>,
     pub manner: Manner,
     pub lineage: Lineage,
+    /// Names it in a redo, if an earlier message may have had its lineage. Only [a letter's own layout](crate::messages::letter) has room for it.
+    #[serde(skip)]
+    pub alias: Option<Lineage>,
     /// What the handler that forwarded it has left.
     #[serde(borrow)]
     pub handover: Handover<'a>,
@@ -161,7 +171,8 @@ impl<'a> Start<'a> {
 
     pub fn new(caller: Caller<'a>, envelope: Envelope<'a>, manner: Manner) -> Self {
         let (lineage, handover, written_for, origin) = Default::default();
-        Self { caller, envelope, manner, handover, lineage, written_for, origin, premise: None }
+        let (alias, premise) = (None, None);
+        Self { caller, envelope, manner, handover, lineage, alias, written_for, origin, premise }
     }
 
     /// A call of a transaction's, as it is routed. It has no handle, but only a module whose result its caller can read may take it.
@@ -208,6 +219,13 @@ pub(crate) struct Handle {
 }
 
 impl Handle {
+    /// All that one call of a task may have.
+    pub fn all_of(InVat(task, vat): InVat<TaskId>, id: CallId) -> RangeInclusive<Self> {
+        let with =
+            |stamp| Self { vat, waiter: Waiter::Task(task, CallName { id, stamp: Stamp(stamp) }) };
+        with([0; 4])..=with([u8::MAX; 4])
+    }
+
     /// What it is looked up by. A request's id does not name its vat.
     pub fn key(self) -> Self {
         if let Waiter::Client(_) = self.waiter { Self { vat: VatId(0), ..self } } else { self }

@@ -384,12 +384,14 @@ impl Writer<'_, '_> {
             self.lock_escrow()?;
         }
         // One with a deadline is refused for how things stood then, which nothing can change.
-        let is_read =
-            manner.lines == Lines::Passes && !manner.is_workflows && self.crank.orders_refusals();
+        let is_read = manner.lines == Lines::Passes && !manner.is_workflows;
+        // A rehearsal must get the answer that the real run will.
+        let may_refuse_at_once = is_read && !self.crank.state.restores.is_redoing;
+        let is_read = is_read && self.crank.orders_refusals();
         if !is_branch && self.crank.minds_locks() {
             self.lock_credits(changes, manner.wants.is_some())?;
             self.crank.work.scope.run.refuses_at_once =
-                is_read && self.tries_again_if_refused(changes);
+                may_refuse_at_once && self.tries_again_if_refused(changes);
         }
         let tried = match self.holds_amounts() {
             true => self.hold_changes(changes, manner),
