@@ -145,7 +145,7 @@ pub fn shared_store(settings: &Settings, map: &Map) -> Result<Option<SharedStore
     let store = store.map_err(StartError::storage)?;
     let shared = SharedStore::new(store, map.charter().to_string(), settings.kernel.clone());
     store_id(map).into_iter().for_each(|id| shared.expect(id));
-    Ok(Some(shared.trusting_id_for(id_life)))
+    Ok(Some(shared.trusting_id_for(id_life).of_generation(map.generation().number)))
 }
 
 /// Claims the store for a cluster that is being founded, if it can be reached, and gives the note that says so.

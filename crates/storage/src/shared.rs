@@ -45,6 +45,8 @@ pub struct SharedStore {
     id_life: Duration,
     /// When the last such read began.
     id_read_at: Arc<Mutex<Option<Instant>>>,
+    /// It lies in this generation's folder of the place that an operator names.
+    generation: u32,
 }
 
 /// One kernel's folder. Every call fails unless it has reached the cluster's store.
@@ -73,13 +75,18 @@ impl SharedStore {
 
     /// The store that a cluster is to write. Nothing is asked of it yet, for it may be out of reach.
     pub fn new(store: Arc<dyn Store>, cluster: String, settings: Settings) -> Self {
-        let (id, id_life, id_read_at) = Default::default();
-        Self { store, owner: Owner { cluster, settings }, id, id_life, id_read_at }
+        let (id, id_life, id_read_at, generation) = Default::default();
+        Self { store, owner: Owner { cluster, settings }, id, id_life, id_read_at, generation }
     }
 
     /// The same, for a place that cannot change from one moment to the next. Nothing is pruned on that trust.
     pub fn trusting_id_for(self, id_life: Duration) -> Self {
         Self { id_life, ..self }
+    }
+
+    /// The same, with errors that name this generation's folder.
+    pub fn of_generation(self, generation: u32) -> Self {
+        Self { generation, ..self }
     }
 
     /// The store that some cluster has written.
@@ -182,7 +189,14 @@ impl SharedStore {
         if read_at().is_some_and(|at| now - at < self.id_life) {
             return Ok(());
         }
-        check_id(&*self.store, ID, id).map(|()| *read_at() = Some(now))
+        let name_folder = |error| match (error, self.generation) {
+            (StoreError::Failed(why), number @ 1..) => StoreError::Failed(format!(
+                "{why} (since a recovery, its id {id} is in {}/{ID})",
+                crate::store_of("STORE", number)
+            )),
+            (error, _) => error,
+        };
+        check_id(&*self.store, ID, id).map(|()| *read_at() = Some(now)).map_err(name_folder)
     }
 
     /// Its cluster's name.

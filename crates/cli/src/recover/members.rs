@@ -76,14 +76,15 @@ impl<'a> Members<'a> {
     /// nodes than theirs does.
     pub fn check_against(&self, map: &Map, dead: &BTreeSet<NodeId>) -> Result<()> {
         for &node in dead {
-            let member = map.node(node).with_context(|| format!("there is no node {node}"))?;
-            if map.nodes().any(|it| it.0 == node) {
-                let address = &member.profile.peer;
-                ensure!(
-                    self.runtime.block_on(first_listener([&**address].into_iter())).is_none(),
-                    "node {node} is not dead: something listens at {address}; stop it for good, or leave it out of --dead"
-                );
-            }
+            map.node(node).with_context(|| format!("there is no node {node}"))?;
+        }
+        let named = map.nodes().filter(|it| dead.contains(&it.0));
+        let named = BTreeMap::from_iter(named.map(|(node, it)| (&*it.profile.peer, node)));
+        if let Some(address) = self.runtime.block_on(first_listener(named.keys().copied())) {
+            bail!(
+                "node {} is not dead: something listens at {address}; stop it for good, or leave it out of --dead",
+                named[address]
+            );
         }
         let is_unknown = |node: &NodeId| !dead.contains(node) && !self.endpoints.contains_key(node);
         if let Some(node) = map.nodes().map(|it| it.0).find(is_unknown) {

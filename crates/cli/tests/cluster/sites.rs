@@ -277,3 +277,19 @@ fn a_revocation_is_confirmed_only_once_a_promotion_would_keep_it() {
     let listed = cluster.get(2, "/v1/revocations").unwrap();
     assert!(String::from_utf8_lossy(&listed.body).contains("early"));
 }
+
+/// The round trip is long, so that the switch is still under way at the cut.
+#[test]
+fn a_revocation_waits_for_the_other_site_during_a_switch_too() {
+    let mut cluster = start_with_standbys(&["--secure", "--site-rtt-ms", "100"]);
+    let order = |cluster: &Cluster, path, body: &str| {
+        cluster.http(1, (Method::POST, path), &[], body.to_owned()).unwrap().status
+    };
+    let has_begun = |it: &Cluster| (order(it, "/v1/sites/b/switch", "{}") == 200).then_some(());
+    cluster.wait_for("the switch", has_begun).unwrap();
+    cut(&cluster, "a b");
+    let is_cut =
+        |it: &Cluster| described_by(it, 1)?.sites.iter().any(|it| it.up == 0).then_some(());
+    cluster.wait_for("the cut", is_cut).unwrap();
+    assert_ne!(order(&cluster, "/v1/revocations", r#"{"principal": "late"}"#), 200);
+}

@@ -3,10 +3,11 @@
 use axum::Json;
 use axum::extract::rejection::PathRejection;
 use axum::extract::{Path, State};
-use crank_control::{Map, SitePolicy, Sites};
+use crank_control::{Map, Site, SitePolicy, Sites};
 use crank_kernel::{Code, Problem};
 use crank_node::NodeId;
 use crank_trust::Need;
+use futures_util::future::try_join_all;
 use futures_util::stream::{FuturesUnordered, StreamExt};
 use serde_json::{Value, json};
 use tokio::time::{sleep, timeout};
@@ -108,9 +109,13 @@ async fn switch(State(api): Shared, by: Author, name: Name) -> Answered {
 pub async fn until_standbys_have(api: &ApiState, map: &Map) -> Result<(), ApiError> {
     let (sites, standbys) = (Sites::of(map), map.standbys(map.control()).nodes.len());
     let is_bounded = standbys > 0 && map.site_policy().max_lag_ms.is_some();
-    let Some(site) = sites.iter().find(|it| is_bounded && it.is_standby && !it.is_lost) else {
-        return Ok(());
-    };
+    // During a switch either site may come to be promoted, whichever this map calls the standbys'.
+    let sites = sites.iter().filter(|it| is_bounded && !it.is_lost);
+    try_join_all(sites.map(|site| until_site_has(api, map, site))).await.map(drop)
+}
+
+async fn until_site_has(api: &ApiState, map: &Map, site: &Site) -> Result<(), ApiError> {
+    let standbys = map.standbys(map.control()).nodes.len();
     let size = map.group(map.control()).map_or(0, |group| group.size);
     let needed = standbys.min(size).min(site.nodes.len()) / 2 + 1;
     let keep = async |node| {

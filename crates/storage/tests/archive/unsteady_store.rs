@@ -329,3 +329,11 @@ fn a_replica_that_has_not_heard_how_much_is_stored_keeps_what_the_store_has_lost
     depot.group.order(1, Order::Erase);
     assert_eq!(depot.group.files(1, "given-up").len(), 1, "the last copy is gone");
 }
+
+#[test]
+fn a_later_generations_store_names_the_file_of_its_id() {
+    let empty = SharedStore::new(Arc::new(MemoryStore::default()), "ours".into(), settings());
+    empty.expect("abc");
+    let said = empty.of_generation(2).confirm().unwrap_err().to_string();
+    assert!(said.contains("its id abc is in STORE/generation-2/store-id"), "{said}");
+}
