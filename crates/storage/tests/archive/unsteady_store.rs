@@ -332,7 +332,7 @@ fn a_replica_that_has_not_heard_how_much_is_stored_keeps_what_the_store_has_lost
 
 #[test]
 fn a_later_generations_store_names_the_file_of_its_id() {
-    let empty = SharedStore::new(Arc::new(MemoryStore::default()), "ours".into(), settings());
+    let empty = SharedStore::new(Arc::new(MemoryStore::default()), "ours".into(), settings(1));
     empty.expect("abc");
     let said = empty.of_generation(2).confirm().unwrap_err().to_string();
     assert!(said.contains("its id abc is in STORE/generation-2/store-id"), "{said}");
