@@ -17,13 +17,14 @@ const NOT_SIMULATED: [&str; 2] = ["stuck", "out_of_memory"];
 /// Only the workloads that cancel reach these.
 const OF_CANCELS: [&str; 2] = ["simulator.request_cancelled", "simulator.cancel_too_late"];
 
-/// Only seeds that are given the faults `switch` and `drill` reach these.
-const OF_SITES: [&str; 5] = [
+/// Only seeds that are given the faults `switch`, `drill` and `dead-kernel` reach these.
+const OF_FORCED_FAULTS: [&str; 6] = [
     "simulator.switch_taken_back",
     "simulator.standby_replaced",
     "simulator.site_was_needed",
     "simulator.worked_without_site",
     "simulator.standbys_promoted",
+    "simulator.worked_beside_dead_kernel",
 ];
 
 /// The situations that the simulator itself looks out for. Nodes and archives have their remarks.
@@ -102,6 +103,7 @@ pub(crate) enum Probe {
     SiteWasNeeded,
     WorkedWithoutSite,
     StandbysPromoted,
+    WorkedBesideDeadKernel,
 }
 
 /// Where a probe is.
@@ -139,7 +141,7 @@ impl Probes {
     pub fn unreached(&self) -> Vec<String> {
         let unreached = self.counts().filter(|&(_, count)| count == 0).map(|(name, _)| name);
         unreached
-            .filter(|name| !OF_CANCELS.contains(&&**name) && !OF_SITES.contains(&&**name))
+            .filter(|name| !OF_CANCELS.contains(&&**name) && !OF_FORCED_FAULTS.contains(&&**name))
             .collect()
     }
 

@@ -4,6 +4,7 @@ use crank_kernel::{Answer, BatchIndex};
 
 use super::Replica;
 use super::executor::Asker;
+use super::fences::Share;
 use super::gate::Held;
 use crate::context::Context;
 use crate::message::Response;
@@ -21,12 +22,13 @@ impl Replica {
         };
         match self.own_entry(batch).zip(self.role.lead_mut()) {
             Some((at, lead)) => {
+                let share = wish.as_ref().map_or(Share::Questions, |it| it.share);
                 wish.into_iter().for_each(|wish| lead.fences.raise(*wish, batch, cx.now.steady));
-                let is_full = lead.intake.is_full(cx.now.steady);
+                let rest = lead.fences.rest(share, cx.now.steady).into();
                 self.send_answer(cx, origin, answer, |answer| Response::Fenced {
                     at,
                     answer,
-                    is_full,
+                    rest,
                 });
             }
             None => self.respond(cx, origin, Response::LostTrack),
