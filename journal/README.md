@@ -26,6 +26,7 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 
 - [Transactions](transactions.md): waiting by delivering again, and reads that ask the roots.
 - [Time is a read](time-is-a-read.md), [refusals that stand](refusals-that-stand.md) and [forwards with no mark](forwards-with-no-mark.md): what a transaction means.
+- [A refusal is a read](refusals-are-reads.md), [cut-offs](cut-offs.md) for those who wait for funds, and [long transactions](long-transactions.md).
 - [Waits and budgets](waits-and-budgets.md): letting go by one rule, and judging every queue by its age.
 - [Reads at one moment](reads-at-one-moment.md), and [the order of messages at splits](order-at-splits.md).
 - [A redo by steps](redo-by-steps.md): each step at its own moment.
@@ -58,7 +59,7 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [Finding a row](finding-rows.md): hashes in place of searches, and pauses that were page faults.
 - [Tasks, messages and queues](tasks-and-messages.md): a few small gains, and why the large ones are not there.
 - [Where a trade's time goes](stalls-of-a-trade.md), and [what a crossing one costs](crossing-trades.md).
-- [Reservations](reservations.md): a split actor's scarce assets.
+- [Reservations](reservations.md): a path for a split actor's scarce assets, and why it was taken out.
 - [A trade as one turn](one-turn.md): what the kernel itself spends on a request, and what each cut gained.
 - [The cost of a delivery](delivery-cost.md): the profile, and what was gained from it.
 - [A shorter path for a delivery](direct-delivery.md): local calls without the queue, live tasks, and fixed headers.
@@ -163,6 +164,7 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 
 ## Evidence
 
+- [The promises that were weakened](weakened-promises.md): which are kept again, and which have a proof that they cannot be.
 - [oracle](oracle.md): how random transactions are judged, what that found, and which planted bugs it finds.
 - [Bugs](bugs.md): the early ones, and what found each. Later ones have [a file each](bugs/README.md).
 - [What the fixes cost](what-the-fixes-cost.md): speed, and the formats that changed.

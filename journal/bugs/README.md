@@ -594,7 +594,7 @@ A file's name begins with its K number, if it has one. These have no file of the
 - [k68-forced-removal-shuts-a-kernel](k68-forced-removal-shuts-a-kernel.md): A forced removal shuts a kernel whose third member falls silent just then.
 - [k69-node-halts-again](k69-node-halts-again.md): A node halted again after `--give-up-results-of` or a repair.
 - [k7-copy-counts-as-a-move](k7-copy-counts-as-a-move.md): A copy of a data folder takes the place of a node that answers nobody.
-- [k70-stricter-check-makes-actor-unreadable](k70-stricter-check-makes-actor-unreadable.md): A deploy that makes a `try_from` stricter leaves an actor unreadable. **No fix exists.**
+- [k70-stricter-check-makes-actor-unreadable](k70-stricter-check-makes-actor-unreadable.md): A deploy that makes a `try_from` stricter leaves an actor unreadable. **Open.**
 - [k71-vats-stay-parked](k71-vats-stay-parked.md): K71: vats with 2,000,000 messages for each other stay parked. **No bug.**
 - [k72-guest-overflows-native-stack](k72-guest-overflows-native-stack.md): K72: a guest might overflow the native stack. **No bug.**
 - [k73-rotten-entry-in-a-large-log](k73-rotten-entry-in-a-large-log.md): A cut log file makes raft-engine panic, and a very large log keeps its files. **No bug.**
@@ -879,22 +879,27 @@ A file's name begins with its K number, if it has one. These have no file of the
 
 Each says whether it is open.
 
+- [accept-installs-an-earlier-result](accept-installs-an-earlier-result.md): `--accept` installed the result of an earlier run that had no store.
 - [actor-made-at-a-close-cannot-be-read](actor-made-at-a-close-cannot-be-read.md): An actor that was made at a close could not be read at it.
 - [actors-topic-passes-for-a-retraction](actors-topic-passes-for-a-retraction.md): An actor's event passed for a retraction.
 - [added-record-loses-its-argument](added-record-loses-its-argument.md): An added record with a misspelt member ran with no argument.
 - [added-record-with-a-round-price-is-revoked](added-record-with-a-round-price-is-revoked.md): An added record was revoked since its client wrote 10.0 as 10.
 - [added-requests-do-not-save-thin-trades](added-requests-do-not-save-thin-trades.md): A recovery revokes trades of scarce assets, though every lost request was given back.
 - [after-now-skips-events](after-now-skips-events.md): `--after now` skipped events.
+- [allocators-reserve-leaves-no-room](allocators-reserve-leaves-no-room.md): Under `ulimit -d`, the allocator's reserve left no room for threads.
 - [background-job-stalls-the-redo](background-job-stalls-the-redo.md): A job in the background stalled the redo.
 - [build-ships-stale-dependency](build-ships-stale-dependency.md): `crank build` ships an old npm dependency.
+- [busy-contract-moves-to-its-firm](busy-contract-moves-to-its-firm.md): One busy contract's trades get no answer for 15 to 30 s.
 - [call-overtakes-earlier-send](call-overtakes-earlier-send.md): A call overtook an earlier message of its own transaction.
 - [callees-migration-drops-timer](callees-migration-drops-timer.md): A callee's failing migration made a timer a dead letter.
+- [calls-pile-up-behind-a-small-window](calls-pile-up-behind-a-small-window.md): Calls pile up for a dead kernel behind a small window.
 - [calls-that-need-a-swamped-kernel-wait-for-seconds](calls-that-need-a-swamped-kernel-wait-for-seconds.md): Calls that need a kernel which is swamped by packets wait for seconds.
 - [calls-to-dead-kernel-lock-healthy-actors](calls-to-dead-kernel-lock-healthy-actors.md): Calls to a dead kernel locked healthy actors.
 - [cancel-at-the-cut-gets-no-notice](cancel-at-the-cut-gets-no-notice.md): A cancel that was open at a recovery's cut never got its notice.
 - [cancel-misses-answered-timer](cancel-misses-answered-timer.md): A cancel missed the timer of a confirmed request.
 - [cancel-scans-all-open-transactions](cancel-scans-all-open-transactions.md): A cancel scanned all open transactions.
 - [cancelled-timer-keeps-its-place](cancelled-timer-keeps-its-place.md): A cancelled timer kept its place in a line.
+- [clients-do-not-keep-to-their-site](clients-do-not-keep-to-their-site.md): Go and Java knew no sites, and no client returned to its own.
 - [close-of-format-6-cannot-be-checked](close-of-format-6-cannot-be-checked.md): A close of format 6 could not be checked.
 - [close-passes-over-a-timers-dead-letter](close-passes-over-a-timers-dead-letter.md): A close passed over a timer's dead letter.
 - [close-passes-over-half-a-trade-in-escrows](close-passes-over-half-a-trade-in-escrows.md): A close passed with half of a trade in the escrows.
@@ -904,15 +909,19 @@ Each says whether it is open.
 - [common-deadline-exhausts-memory](common-deadline-exhausts-memory.md): A common deadline exhausted every node's memory.
 - [console-says-all-is-well](console-says-all-is-well.md): The console said that all was well when it was not.
 - [console-settles-a-trade-that-it-did-not-make](console-settles-a-trade-that-it-did-not-make.md): The console showed an old answer for a new trade.
+- [console-smaller-faults](console-smaller-faults.md): The console's smaller faults.
 - [credit-lands-in-destroyed-actor](credit-lands-in-destroyed-actor.md): A payment into a destroyed actor got 200.
 - [damage-sends-a-restore-to-before-the-recovery](damage-sends-a-restore-to-before-the-recovery.md): Damage sent a restore back to before the last recovery.
 - [damaged-description-stops-a-recovery](damaged-description-stops-a-recovery.md): A stray file among the stored snapshots stopped a recovery in a cluster.
 - [dead-middle-kernel-keeps-locks](dead-middle-kernel-keeps-locks.md): The end of a chain stayed locked while its middle was down.
+- [dead-standbys-are-never-replaced](dead-standbys-are-never-replaced.md): Dead standbys were never replaced once all had died.
 - [death-in-install-leaves-no-control-plane](death-in-install-leaves-no-control-plane.md): A death during an install left no control plane.
 - [debit-passes-credit-at-a-split](debit-passes-credit-at-a-split.md): A debit passed a credit at a split.
 - [deliveries-table-loses-moved-trades](deliveries-table-loses-moved-trades.md): The table of deliveries lost the trades with a busy actor.
 - [deploy-makes-a-callee-a-workflow](deploy-makes-a-callee-a-workflow.md): A deploy made a transaction's callee a workflow.
 - [dividend-takes-the-square-of-its-holders](dividend-takes-the-square-of-its-holders.md): Calls in turn take the square of their number.
+- [drain-of-a-standby-stops-its-kernel](drain-of-a-standby-stops-its-kernel.md): The drain of a standby stopped its kernel while another was down.
+- [draining-leader-leaves-its-site](draining-leader-leaves-its-site.md): A leader that drained handed over to another site.
 - [echoed-secret-enters-the-history](echoed-secret-enters-the-history.md): A secret that a server repeated in another encoding entered the history.
 - [ended-wait-leaves-a-claim-for-good](ended-wait-leaves-a-claim-for-good.md): A line counted a claim that nobody had.
 - [event-without-json-decodes-as-zero](event-without-json-decodes-as-zero.md): Go and Java decoded an event that JSON cannot hold.
@@ -921,16 +930,22 @@ Each says whether it is open.
 - [extended-deadline-is-ignored](extended-deadline-is-ignored.md): A wait ended at a deadline that had been extended.
 - [failed-call-keeps-its-effect](failed-call-keeps-its-effect.md): A call in a transaction threw a failure, and its effect was committed.
 - [failed-callees-event-passes-an-end](failed-callees-event-passes-an-end.md): A callee that failed after its actor's `destroy` still published its event.
+- [fast-clock-revives-an-issuers-key](fast-clock-revives-an-issuers-key.md): One fast clock brought a withdrawn key back on every node.
 - [feed-ends-though-token-is-renewed](feed-ends-though-token-is-renewed.md): Go's and Java's feeds ended though their token was renewed.
 - [first-build-has-another-hash](first-build-has-another-hash.md): The first Rust build on a machine has another hash.
+- [forced-removal-gives-a-site-a-majority](forced-removal-gives-a-site-a-majority.md): A forced removal could give one of three sites a majority.
+- [format-5-task-hides-a-waiting-trade](format-5-task-hides-a-waiting-trade.md): A task of format 5 hid a waiting trade.
 - [forwarded-transaction-ignores-cancel](forwarded-transaction-ignores-cancel.md): A cancel never found a transaction that was forwarded to.
 - [forwarder-draws-twice-and-keeps-its-debit](forwarder-draws-twice-and-keeps-its-debit.md): A method with no mark that forwards to a workflow draws its random values twice.
 - [forwarder-drops-its-callees-fuel](forwarder-drops-its-callees-fuel.md): A method with no mark drops the fuel of the method that it forwards to.
 - [forwarders-draw-the-same-values](forwarders-draw-the-same-values.md): Two forwarders in a row drew the same random values.
 - [frozen-sink-blocks-the-next](frozen-sink-blocks-the-next.md): A sink that froze in a COPY blocked every other.
 - [funded-trade-refused-for-a-failed-one](funded-trade-refused-for-a-failed-one.md): A funded trade was refused for one that failed.
+- [funds-wake-only-64](funds-wake-only-64.md): Ample funds woke only 64 waiters.
+- [go-and-java-alter-rare-values](go-and-java-alter-rare-values.md): Go and Java altered a few more values.
 - [go-and-java-give-values-that-are-not-the-actors](go-and-java-give-values-that-are-not-the-actors.md): Go and Java give values that are not the actor's.
 - [go-and-java-round-integers](go-and-java-round-integers.md): Go and Java rounded integers.
+- [halted-standby-is-never-repaired](halted-standby-is-never-repaired.md): A halted standby was never repaired.
 - [hash-depends-on-the-checkouts-path](hash-depends-on-the-checkouts-path.md): A Rust app's hash depends on its checkout's path.
 - [helper-rolls-back-a-confirmed-payment](helper-rolls-back-a-confirmed-payment.md): A helper's roll-back dropped payments that the answer confirmed.
 - [history-of-a-close-has-half-trades](history-of-a-close-has-half-trades.md): A close's history had half of a trade.
@@ -940,21 +955,28 @@ Each says whether it is open.
 - [issuers-key-is-not-taken](issuers-key-is-not-taken.md): A new key under an old name, or one with padding, shut users out.
 - [java-client-trusts-idle-connections](java-client-trusts-idle-connections.md): Java's client trusted idle connections.
 - [judge-knows-no-moved-root](judge-knows-no-moved-root.md): The judge of chaos runs knew of no moved root.
+- [kafka-doubles-events-after-a-plain-restore](kafka-doubles-events-after-a-plain-restore.md): After a restore from an export, a sink with a new folder doubled Kafka's events.
 - [kafka-keeps-lost-events-after-a-new-folder](kafka-keeps-lost-events-after-a-new-folder.md): Kafka keeps a lost event if a recovery comes while a sink repeats its history.
 - [kafka-keeps-revoked-events](kafka-keeps-revoked-events.md): Kafka kept revoked events if the sink's folder was lost.
+- [kafka-retraction-comes-again-too-late](kafka-retraction-comes-again-too-late.md): A sink that repeated its history took back all events since a recovery.
 - [kafka-sink-exits-in-an-outage](kafka-sink-exits-in-an-outage.md): A sink to Kafka exited in an outage.
 - [kept-changes-vanish](kept-changes-vanish.md): What a failed workflow had kept vanished in a recovery.
 - [key-of-format-5-that-expires-in-format-8-runs-again](key-of-format-5-that-expires-in-format-8-runs-again.md): A key of format 5 that expired in format 8 ran again.
 - [large-callee-never-ends](large-callee-never-ends.md): A large callee never ended.
 - [large-slow-calls-are-given-up](large-slow-calls-are-given-up.md): Large, slow calls were given up.
+- [late-funds-pay-a-waiter](late-funds-pay-a-waiter.md): Funds that came after the deadline paid a waiter.
 - [late-message-overtakes-whole-redo](late-message-overtakes-whole-redo.md): A late message was delivered first in a redo.
 - [late-transfer-is-undone-though-never-made](late-transfer-is-undone-though-never-made.md): A refused transfer ran backwards.
 - [later-event-and-reply-pass-a-commit](later-event-and-reply-pass-a-commit.md): An event or a reply passed that of a confirmed request.
+- [leader-cut-off-from-its-standbys-stays](leader-cut-off-from-its-standbys-stays.md): A leader that alone was cut off from its standbys stayed leader.
 - [list-says-safe-but-promotion-pays-twice](list-says-safe-but-promotion-pays-twice.md): The list called a site safe to lose while no standby had the history.
+- [list-says-safe-though-a-disk-is-full](list-says-safe-though-a-disk-is-full.md): The list called a site safe to lose while a disk in another was full.
+- [list-says-safe-though-a-link-is-cut](list-says-safe-though-a-link-is-cut.md): The list called a site safe to lose while the link between the others was cut.
 - [located-absent-is-stale](located-absent-is-stale.md): A transaction found an actor absent, and saw its opening.
 - [locks-kept-behind-a-message](locks-kept-behind-a-message.md): A call kept its locks behind a message.
 - [long-call-starves-for-ever](long-call-starves-for-ever.md): A long call starved.
 - [lost-list-omits-reservations](lost-list-omits-reservations.md): A recovery does not list a lost request that has only made reservations.
+- [lost-store-after-a-recovery](lost-store-after-a-recovery.md): After a recovery, the manual's way to replace a lost store kept every node from starting.
 - [many-retractions-stop-the-sink](many-retractions-stop-the-sink.md): Many retractions stopped a sink.
 - [many-sends-then-a-call-take-minutes](many-sends-then-a-call-take-minutes.md): Thousands of messages and then a call block their receiver.
 - [memory-image-is-not-sealed](memory-image-is-not-sealed.md): A module's first instance failed now and then.
@@ -962,10 +984,12 @@ Each says whether it is open.
 - [messages-wait-for-each-others-lanes](messages-wait-for-each-others-lanes.md): Messages waited for each other's lanes for ever.
 - [migration-uses-up-transactions-fuel](migration-uses-up-transactions-fuel.md): A migration of rows uses up a transaction's fuel.
 - [min-batch-read-needs-another-kernel](min-batch-read-needs-another-kernel.md): A read with `min_batch` needed another kernel.
+- [named-batch-ignores-batches](named-batch-ignores-batches.md): The outside check's rule `named-batch` objected to true reads.
 - [nested-calls-break-traces](nested-calls-break-traces.md): Nested calls broke traces.
 - [new-constructor-orphans-amounts](new-constructor-orphans-amounts.md): A new constructor orphaned an actor's amounts.
 - [new-transaction-calls-old-code](new-transaction-calls-old-code.md): After a rollback, a transaction's call could get a result that it cannot read.
 - [next-owner-reads-earlier-events](next-owner-reads-earlier-events.md): A name's next owner read the events of the last.
+- [no-alert-for-the-voters-site](no-alert-for-the-voters-site.md): `CrankSiteDown` could not fire for the voters' site.
 - [no-memory-for-a-stack-halts-for-good](no-memory-for-a-stack-halts-for-good.md): A lack of memory halted replicas for good.
 - [nul-in-data-breaks-the-table](nul-in-data-breaks-the-table.md): A NUL in an event's data broke its table.
 - [old-folder-makes-a-kernel-count-as-whole](old-folder-makes-a-kernel-count-as-whole.md): An old copy of a folder made a kernel count as whole.
@@ -973,7 +997,7 @@ Each says whether it is open.
 - [one-gap-refuses-all-text-keys-after-an-upgrade](one-gap-refuses-all-text-keys-after-an-upgrade.md): One gap in the history makes an upgraded kernel refuse all text keys.
 - [one-infinity-hides-an-actor-from-assertions](one-infinity-hides-an-actor-from-assertions.md): One infinity hid an actor from assertions.
 - [one-transaction-holds-its-kernel](one-transaction-holds-its-kernel.md): One large transaction holds its kernel.
-- [open-bugs-of-sites](open-bugs-of-sites.md): Open bugs of sites.
+- [open-call-is-sent-again-after-a-restore](open-call-is-sent-again-after-a-restore.md): A call that was open at the cut was sent again, and could be in no list.
 - [overlapping-secret-enters-the-history](overlapping-secret-enters-the-history.md): A password entered the history if another secret was a part of it.
 - [own-message-passes-an-earlier-one](own-message-passes-an-earlier-one.md): A transaction's own message passed an earlier one.
 - [paid-outside-but-revoked-and-unlisted](paid-outside-but-revoked-and-unlisted.md): A request that a server outside had served was revoked.
@@ -986,6 +1010,10 @@ Each says whether it is open.
 - [plain-forward-keeps-its-debit](plain-forward-keeps-its-debit.md): A method with no mark kept its debit when its forward failed.
 - [plan-reports-losses-that-are-none](plan-reports-losses-that-are-none.md): A plan reported losses that were none.
 - [promotion-fails-on-a-gap](promotion-fails-on-a-gap.md): A checkpoint that followed a gap could not be recovered from.
+- [promotion-needs-the-shared-store](promotion-needs-the-shared-store.md): Standbys could not be promoted without the shared store.
+- [promotion-of-given-up-standbys](promotion-of-given-up-standbys.md): A promotion of standbys that were given up only warned of its loss (L2).
+- [promotion-undoes-a-revocation](promotion-undoes-a-revocation.md): A promotion undid a revocation or a removal that had been confirmed.
+- [promotion-waits-for-each-dead-node](promotion-waits-for-each-dead-node.md): A promotion took 25 s for each dead node.
 - [read-of-busy-actor-needs-every-kernel](read-of-busy-actor-needs-every-kernel.md): A read of a busy, whole actor needed every kernel.
 - [reader-causes-a-write-conflict](reader-causes-a-write-conflict.md): A transaction that only reads causes a write conflict.
 - [reads-of-two-actors-fork](reads-of-two-actors-fork.md): Reads of two actors showed two transactions in opposite orders.
@@ -996,6 +1024,7 @@ Each says whether it is open.
 - [recovery-fills-the-disks-it-installs-on](recovery-fills-the-disks-it-installs-on.md): A recovery fills the disks that it installs on.
 - [recovery-forgets-a-close](recovery-forgets-a-close.md): A recovery forgot a close that its survivor had missed.
 - [recovery-gives-kernels-to-unknown-nodes](recovery-gives-kernels-to-unknown-nodes.md): A recovery gave kernels to nodes that it had not asked.
+- [recovery-goes-by-the-operators-clock](recovery-goes-by-the-operators-clock.md): A recovery dated its revocation by the operator's clock.
 - [recovery-inherits-from-an-absent-store](recovery-inherits-from-an-absent-store.md): A recovery inherited from a store that was away.
 - [recovery-keeps-a-damaged-segment](recovery-keeps-a-damaged-segment.md): A recovery kept a damaged segment, and gave no warning.
 - [recovery-needs-all-history-on-each-disk](recovery-needs-all-history-on-each-disk.md): A recovery needs all history on each disk.
@@ -1043,6 +1072,7 @@ Each says whether it is open.
 - [sink-waits-for-ever-after-restore](sink-waits-for-ever-after-restore.md): A sink waited for ever after a restore.
 - [sink-weakens-other-clients-of-a-pool](sink-weakens-other-clients-of-a-pool.md): A sink left its settings in a pool's session.
 - [sink-writes-before-its-triggers-are-restored](sink-writes-before-its-triggers-are-restored.md): A sink writes before its table's triggers are restored.
+- [sites-advise-giving-up-each-other](sites-advise-giving-up-each-other.md): After a cut in the midst of a switch, each site advised giving up the other.
 - [sleep-ends-early-after-a-time-ahead](sleep-ends-early-after-a-time-ahead.md): A sleep ended early by its actor's own clock.
 - [sleeper-draws-another-winner](sleeper-draws-another-winner.md): A workflow that was asleep at the cut drew other values.
 - [slow-calls-use-up-the-allowance](slow-calls-use-up-the-allowance.md): Slow calls used up a principal's allowance.
@@ -1053,14 +1083,20 @@ Each says whether it is open.
 - [split-reorders-messages](split-reorders-messages.md): A split actor's messages arrived out of order.
 - [sql-takes-columns-from-its-folders-name](sql-takes-columns-from-its-folders-name.md): `crank sql` took columns from its folder's name.
 - [stale-read-fails-whole](stale-read-fails-whole.md): A transaction ran out of fuel on a stale value.
+- [standbys-lack-the-outbound-settings](standbys-lack-the-outbound-settings.md): After a switch, calls outside failed because the standbys' nodes did not allow them.
 - [status-takes-a-cut-off-nodes-word](status-takes-a-cut-off-nodes-word.md): `crank status` takes a cut-off node's word.
 - [step-undone-before-later-transfer](step-undone-before-later-transfer.md): A step was undone before the transfer that followed it.
+- [store-lags-after-an-election](store-lags-after-an-election.md): The store lacked more than 2 s just after an election (L11).
 - [stores-earlier-generations-and-closes](stores-earlier-generations-and-closes.md): Four small faults with a store's generations and closes.
 - [stray-file-stops-a-recovery](stray-file-stops-a-recovery.md): A stray file in `snapshots/` stopped a recovery.
+- [switch-confirms-a-revocation-too-soon](switch-confirms-a-revocation-too-soon.md): A revocation was confirmed in one site during a switch.
+- [switch-stuck-half-way](switch-stuck-half-way.md): A switch could neither end nor be taken back once a standby had died.
 - [test-kit-departs-from-the-cluster](test-kit-departs-from-the-cluster.md): The test kit departs from the cluster.
 - [text-key-runs-again-after-a-gap](text-key-runs-again-after-a-gap.md): A text key ran again after a gap in the history (L16).
+- [third-site-takes-votes-beside-standbys](third-site-takes-votes-beside-standbys.md): A node with a mistyped site got a vote of every kernel.
 - [time-goes-back-in-a-transaction](time-goes-back-in-a-transaction.md): An actor saw the time go back.
 - [timer-cancel-stops-lone-kernel](timer-cancel-stops-lone-kernel.md): A cancel of a timer halted a cluster of one kernel.
+- [token-from-a-fast-clock](token-from-a-fast-clock.md): A token that is signed offline by a fast clock outlives its principal's revocation.
 - [trace-of-a-delivery-loses-its-request](trace-of-a-delivery-loses-its-request.md): The trace of a delivery lost its request.
 - [trace-omits-transactions-timers](trace-omits-transactions-timers.md): A trace left out a transaction's timers.
 - [trade-stands-at-another-price](trade-stands-at-another-price.md): A redone trade stood with other amounts.
@@ -1078,12 +1114,15 @@ Each says whether it is open.
 - [unsafe-defaults-on-an-auditors-machine](unsafe-defaults-on-an-auditors-machine.md): Three defaults were unsafe on an auditor's machine.
 - [upgrade-revives-a-given-up-cluster](upgrade-revives-a-given-up-cluster.md): An upgrade revived a cluster that had been given up.
 - [upgrade-without-old-archive-revives-a-given-up-cluster](upgrade-without-old-archive-revives-a-given-up-cluster.md): An upgrade without `--old-archive` revives a given-up cluster.
-- [upgraded-export-stops-no-old-cluster](upgraded-export-stops-no-old-cluster.md): The restore of an upgraded export did not end its cluster.
 - [upgraded-export-stops-no-old-cluster-without-a-store](upgraded-export-stops-no-old-cluster-without-a-store.md): With no store, the restore of an upgraded export does not stop the old nodes.
+- [upgraded-export-stops-no-old-cluster](upgraded-export-stops-no-old-cluster.md): The restore of an upgraded export did not end its cluster.
 - [users-text-in-a-header-becomes-the-secret](users-text-in-a-header-becomes-the-secret.md): A client's text in a header became the API key.
 - [wait-for-condition-changes-first-values](wait-for-condition-changes-first-values.md): A workflow drew other values after waiting for a condition.
+- [waiter-refused-for-a-failed-debit](waiter-refused-for-a-failed-debit.md): A waiter was refused for a debit that never committed.
+- [waiters-look-in-rounds](waiters-look-in-rounds.md): After two quick writes, younger waiters saw a condition hold before older ones.
 - [what-if-calls-a-sound-history-wrong](what-if-calls-a-sound-history-wrong.md): What-if called a sound history wrong.
 - [what-if-misses-the-hot-actor](what-if-misses-the-hot-actor.md): What-if did not try a busy actor's code.
 - [what-if-says-same-for-a-fixed-callee](what-if-says-same-for-a-fixed-callee.md): What-if said "the same" for a callee that no longer runs out of fuel.
 - [wide-feed-loses-recipients](wide-feed-loses-recipients.md): Three clients dropped an event's recipients.
+- [wide-undo-takes-minutes](wide-undo-takes-minutes.md): A failed workflow's undos took minutes.
 - [withdrawn-key-works-at-a-cut-off-node](withdrawn-key-works-at-a-cut-off-node.md): A withdrawn key worked for good at a node that could not reach the issuer.
