@@ -20,6 +20,7 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [The depth limit](depth-limit.md): tripping before the native stack does, for any module.
 - [The sandbox's share of a settlement](sandbox-cost.md): what metering costs, tasks that keep their instances, and quicker images.
 - [A cache of machine code](code-cache.md): restarts that compile nothing, and why the cache is not in the data folder.
+- [Patches to the JavaScript engine](engine-patches.md).
 - [Compile bombs](compile-bombs.md): modules that are cheap to send and dear to compile.
 
 ## The kernel
@@ -28,6 +29,7 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [Time is a read](time-is-a-read.md), [refusals that stand](refusals-that-stand.md) and [forwards with no mark](forwards-with-no-mark.md): what a transaction means.
 - [A refusal is a read](refusals-are-reads.md), [cut-offs](cut-offs.md) for those who wait for funds, and [long transactions](long-transactions.md).
 - [Waits and budgets](waits-and-budgets.md): letting go by one rule, and judging every queue by its age.
+- [Kernels bound their own fences](kernels-bound-their-fences.md): what reads may cost a kernel.
 - [Reads at one moment](reads-at-one-moment.md), and [the order of messages at splits](order-at-splits.md).
 - [A redo by steps](redo-by-steps.md): each step at its own moment.
 - [A generation that inherited the old history](inherited-history.md), and why that was taken back.
@@ -47,6 +49,7 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [Transactions in TypeScript](typescript-transactions.md): awaits that do not yield, and the exact rules for steps and joins. [Its replaced tests](replaced-tests-typescript.md).
 - [Idle steps](idle-steps.md): how a step is known to have changed nothing, and what happens if that is in doubt.
 - [The order of undos](order-of-undos.md): why they go out one at a time, and some twice.
+- [A stalled request's undos](withheld-undos.md), [repeats after a loss](repeats-after-a-loss.md), and [adding up at a close](adding-up-at-a-close.md).
 - [Successors](successors.md): how an undo knows that its actor was destroyed and made anew.
 - [Undo](undo.md): why the callee registers it, and what the kernel used to guess.
 - [Keeping keys](keeping-keys.md): fifteen minutes of idempotency keys, in little memory.
@@ -73,6 +76,7 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 
 ## Replicas
 
+- [Asking the cluster how far a kernel had got](asking-the-cluster.md).
 - [Raft without ticks](raft-without-ticks.md): how much of raft-rs to use.
 - [Batch time](batch-time.md): whose clock a batch follows.
 - [The door](the-door.md): when a node may say `refused`.
@@ -164,6 +168,7 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 
 ## Evidence
 
+- [Judging transactions from outside](scribes.md).
 - [The promises that were weakened](weakened-promises.md): which are kept again, and which have a proof that they cannot be.
 - [oracle](oracle.md): how random transactions are judged, what that found, and which planted bugs it finds.
 - [Bugs](bugs.md): the early ones, and what found each. Later ones have [a file each](bugs/README.md).
