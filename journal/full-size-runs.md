@@ -6,6 +6,7 @@
 2. Why does a node's return cost more than its death, and where do the 28 s after a power cut go?
 3. Does a recovery of one kernel end?
 4. After the work on speed: what is left of each gap, with `627c58c1` on the same machines?
+5. With [kernels that bound their fences](kernels-bound-their-fences.md) and [no reservations](reservations.md): do reads still halve saturation, and how long does a recovery stop healthy kernels beside a long history?
 
 There were two visits to 320 machines of two cores, with 64 kernels of five replicas, TLS, tokens, default flags and eight generators. All are single runs of quick builds. [The manual](../docs/performance.md#320-small-machines) has the second one's results.
 

@@ -40,7 +40,7 @@ type nodes struct {
 	mixed, failure *Problem
 	// changed is closed and replaced whenever a probe ends.
 	changed chan struct{}
-	// near has those in the site of the first address, and order all of them in their turns.
+	// near has those to which it returns, and order all of them in their turns.
 	near, order []int
 	// nextReturn is the time from which the near ones may be asked again.
 	nextReturn time.Time
@@ -90,12 +90,20 @@ func (n *nodes) returnTo(node int) {
 
 // decide puts the addresses in order. The other sites get their turns only after this one's nodes.
 func (n *nodes) decide() {
-	var far, rest []int
-	for _, node := range rand.New(rand.NewSource(time.Now().UnixNano())).Perm(len(n.urls)) {
+	isOurs := func(node int) bool {
 		// An address that names no cluster may be waiting to join.
-		if cluster, hasAnswered := n.clusters[node]; !hasAnswered || cluster != n.cluster {
+		cluster, hasAnswered := n.clusters[node]
+		return hasAnswered && cluster == n.cluster
+	}
+	var silent, far, rest []int
+	for !isOurs(len(silent)) {
+		silent = append(silent, len(silent))
+	}
+	own := n.sites[len(silent)]
+	for _, node := range rand.New(rand.NewSource(time.Now().UnixNano())).Perm(len(n.urls)) {
+		if !isOurs(node) {
 			rest = append(rest, node)
-		} else if n.sites[0] != "" && n.sites[node] == n.sites[0] {
+		} else if own != "" && n.sites[node] == own {
 			n.near = append(n.near, node)
 		} else {
 			far = append(far, node)
@@ -103,6 +111,10 @@ func (n *nodes) decide() {
 	}
 	n.order = append(append(append(n.order, n.near...), far...), rest...)
 	n.current, n.isDecided = n.order[0], true
+	// The first addresses may be all of its own site.
+	if own != "" && len(silent) > 0 {
+		n.near = silent
+	}
 }
 
 // await returns once it is known which cluster the addresses lead to.

@@ -33,3 +33,18 @@ func TestAClientKeepsToItsSiteAndReturnsToIt(t *testing.T) {
 		url, _ = n.choose()
 	}
 }
+
+func TestAClientThatStartsWithoutItsSiteGoesThereLater(t *testing.T) {
+	n := newNodes([]string{"near1", "far1"}, func(url, target string) (identity, *Problem) {
+		if url == "near1" && target == "/healthz" {
+			return identity{}, unsent("not yet")
+		}
+		return identity{"a", url[:len(url)-1]}, nil
+	})
+	if problem := n.await(context.Background(), time.Hour); problem != nil {
+		t.Fatal(problem)
+	}
+	for url := "far1"; url[0] == 'f'; time.Sleep(time.Millisecond) {
+		url, _ = n.choose()
+	}
+}

@@ -922,6 +922,7 @@ Each says whether it is open.
 - [dividend-takes-the-square-of-its-holders](dividend-takes-the-square-of-its-holders.md): Calls in turn take the square of their number.
 - [drain-of-a-standby-stops-its-kernel](drain-of-a-standby-stops-its-kernel.md): The drain of a standby stopped its kernel while another was down.
 - [draining-leader-leaves-its-site](draining-leader-leaves-its-site.md): A leader that drained handed over to another site.
+- [earlier-trace-calls-a-fired-timer-pending](earlier-trace-calls-a-fired-timer-pending.md): A trace from before an upgrade calls a transaction's timer pending, though it has fired.
 - [echoed-secret-enters-the-history](echoed-secret-enters-the-history.md): A secret that a server repeated in another encoding entered the history.
 - [ended-wait-leaves-a-claim-for-good](ended-wait-leaves-a-claim-for-good.md): A line counted a claim that nobody had.
 - [event-without-json-decodes-as-zero](event-without-json-decodes-as-zero.md): Go and Java decoded an event that JSON cannot hold.
@@ -940,6 +941,7 @@ Each says whether it is open.
 - [forwarder-drops-its-callees-fuel](forwarder-drops-its-callees-fuel.md): A method with no mark drops the fuel of the method that it forwards to.
 - [forwarders-draw-the-same-values](forwarders-draw-the-same-values.md): Two forwarders in a row drew the same random values.
 - [frozen-sink-blocks-the-next](frozen-sink-blocks-the-next.md): A sink that froze in a COPY blocked every other.
+- [full-disk-leaves-half-files](full-disk-leaves-half-files.md): After a full disk, `snapshot`, `history keys` and `history parquet` could not be run again.
 - [funded-trade-refused-for-a-failed-one](funded-trade-refused-for-a-failed-one.md): A funded trade was refused for one that failed.
 - [funds-wake-only-64](funds-wake-only-64.md): Ample funds woke only 64 waiters.
 - [go-and-java-alter-rare-values](go-and-java-alter-rare-values.md): Go and Java altered a few more values.
@@ -950,6 +952,7 @@ Each says whether it is open.
 - [helper-rolls-back-a-confirmed-payment](helper-rolls-back-a-confirmed-payment.md): A helper's roll-back dropped payments that the answer confirmed.
 - [history-of-a-close-has-half-trades](history-of-a-close-has-half-trades.md): A close's history had half of a trade.
 - [idle-cluster-refuses-reads](idle-cluster-refuses-reads.md): An idle cluster refuses reads of split actors.
+- [imbalance-after-a-recovery](imbalance-after-a-recovery.md): After a recovery, a close compared with the wrong sum, or with none.
 - [in-flight-lists-messages-never-sent](in-flight-lists-messages-never-sent.md): `in_flight` listed messages that were never sent.
 - [isolated-method-misses-confirmed-row](isolated-method-misses-confirmed-row.md): An isolated method acted on a row that had been changed.
 - [issuers-key-is-not-taken](issuers-key-is-not-taken.md): A new key under an old name, or one with padding, shut users out.
@@ -957,6 +960,7 @@ Each says whether it is open.
 - [judge-knows-no-moved-root](judge-knows-no-moved-root.md): The judge of chaos runs knew of no moved root.
 - [kafka-doubles-events-after-a-plain-restore](kafka-doubles-events-after-a-plain-restore.md): After a restore from an export, a sink with a new folder doubled Kafka's events.
 - [kafka-keeps-lost-events-after-a-new-folder](kafka-keeps-lost-events-after-a-new-folder.md): Kafka keeps a lost event if a recovery comes while a sink repeats its history.
+- [kafka-keeps-lost-events-beside-an-old-folder](kafka-keeps-lost-events-beside-an-old-folder.md): Kafka kept lost events if the sink's folder was an old copy.
 - [kafka-keeps-revoked-events](kafka-keeps-revoked-events.md): Kafka kept revoked events if the sink's folder was lost.
 - [kafka-retraction-comes-again-too-late](kafka-retraction-comes-again-too-late.md): A sink that repeated its history took back all events since a recovery.
 - [kafka-sink-exits-in-an-outage](kafka-sink-exits-in-an-outage.md): A sink to Kafka exited in an outage.
@@ -993,7 +997,9 @@ Each says whether it is open.
 - [no-memory-for-a-stack-halts-for-good](no-memory-for-a-stack-halts-for-good.md): A lack of memory halted replicas for good.
 - [nul-in-data-breaks-the-table](nul-in-data-breaks-the-table.md): A NUL in an event's data broke its table.
 - [old-folder-makes-a-kernel-count-as-whole](old-folder-makes-a-kernel-count-as-whole.md): An old copy of a folder made a kernel count as whole.
+- [old-index-is-not-signed](old-index-is-not-signed.md): Events and answers from before an upgrade were covered by no signature.
 - [old-nodes-confirm-beside-the-restored-cluster](old-nodes-confirm-beside-the-restored-cluster.md): Old nodes confirmed requests beside the restored cluster (L1).
+- [older-key-cannot-be-traced](older-key-cannot-be-traced.md): `crank trace --key` denied a request of format 5 or 6.
 - [one-gap-refuses-all-text-keys-after-an-upgrade](one-gap-refuses-all-text-keys-after-an-upgrade.md): One gap in the history makes an upgraded kernel refuse all text keys.
 - [one-infinity-hides-an-actor-from-assertions](one-infinity-hides-an-actor-from-assertions.md): One infinity hid an actor from assertions.
 - [one-transaction-holds-its-kernel](one-transaction-holds-its-kernel.md): One large transaction holds its kernel.
@@ -1019,6 +1025,7 @@ Each says whether it is open.
 - [reads-of-two-actors-fork](reads-of-two-actors-fork.md): Reads of two actors showed two transactions in opposite orders.
 - [recovered-cluster-never-calls-the-dead](recovered-cluster-never-calls-the-dead.md): A recovered cluster does not call the nodes that it gave up.
 - [recovery-asks-every-node-for-every-file](recovery-asks-every-node-for-every-file.md): A recovery asked every node for every file.
+- [recovery-drops-a-forward](recovery-drops-a-forward.md): A recovery erased a request that forwarded to its own actor.
 - [recovery-drops-the-standbys](recovery-drops-the-standbys.md): A recovery dropped the standbys and their bound.
 - [recovery-during-deploy-revokes](recovery-during-deploy-revokes.md): A recovery revoked requests that had run during a deploy.
 - [recovery-fills-the-disks-it-installs-on](recovery-fills-the-disks-it-installs-on.md): A recovery fills the disks that it installs on.
@@ -1039,6 +1046,7 @@ Each says whether it is open.
 - [redo-runs-old-requests-on-later-code](redo-runs-old-requests-on-later-code.md): Requests were redone on a later release.
 - [refusal-older-than-the-reads-before-it](refusal-older-than-the-reads-before-it.md): A transaction sees a payment, and is then refused that money.
 - [refused-request-leaves-a-note-for-the-next](refused-request-leaves-a-note-for-the-next.md): A refused request left a note for the next transaction, and replicas disagreed.
+- [rehearsal-while-serving](rehearsal-while-serving.md): A rehearsal on snapshots of a busy cluster failed, and blamed the cluster.
 - [repair-dropped-but-incident-closed](repair-dropped-but-incident-closed.md): A recovery dropped a repair, but closed its incident.
 - [request-that-wrote-nothing-now-charges-unlisted](request-that-wrote-nothing-now-charges-unlisted.md): After a recovery, a request that had written nothing changes a field unlisted.
 - [reservation-kept-behind-a-dead-kernel](reservation-kept-behind-a-dead-kernel.md): A root kept its reservation while it waited behind a dead kernel.
@@ -1084,6 +1092,7 @@ Each says whether it is open.
 - [sql-takes-columns-from-its-folders-name](sql-takes-columns-from-its-folders-name.md): `crank sql` took columns from its folder's name.
 - [stale-read-fails-whole](stale-read-fails-whole.md): A transaction ran out of fuel on a stale value.
 - [standbys-lack-the-outbound-settings](standbys-lack-the-outbound-settings.md): After a switch, calls outside failed because the standbys' nodes did not allow them.
+- [state-total-never-had](state-total-never-had.md): `crank state` showed a split actor a total that it never had.
 - [status-takes-a-cut-off-nodes-word](status-takes-a-cut-off-nodes-word.md): `crank status` takes a cut-off node's word.
 - [step-undone-before-later-transfer](step-undone-before-later-transfer.md): A step was undone before the transfer that followed it.
 - [store-lags-after-an-election](store-lags-after-an-election.md): The store lacked more than 2 s just after an election (L11).
@@ -1091,6 +1100,7 @@ Each says whether it is open.
 - [stray-file-stops-a-recovery](stray-file-stops-a-recovery.md): A stray file in `snapshots/` stopped a recovery.
 - [switch-confirms-a-revocation-too-soon](switch-confirms-a-revocation-too-soon.md): A revocation was confirmed in one site during a switch.
 - [switch-stuck-half-way](switch-stuck-half-way.md): A switch could neither end nor be taken back once a standby had died.
+- [tables-and-traces-after-a-recovery](tables-and-traces-after-a-recovery.md): After a recovery, tables counted a request up to six times, and traces stopped at a sleep.
 - [test-kit-departs-from-the-cluster](test-kit-departs-from-the-cluster.md): The test kit departs from the cluster.
 - [text-key-runs-again-after-a-gap](text-key-runs-again-after-a-gap.md): A text key ran again after a gap in the history (L16).
 - [third-site-takes-votes-beside-standbys](third-site-takes-votes-beside-standbys.md): A node with a mistyped site got a vote of every kernel.
@@ -1121,6 +1131,7 @@ Each says whether it is open.
 - [waiter-refused-for-a-failed-debit](waiter-refused-for-a-failed-debit.md): A waiter was refused for a debit that never committed.
 - [waiters-look-in-rounds](waiters-look-in-rounds.md): After two quick writes, younger waiters saw a condition hold before older ones.
 - [what-if-calls-a-sound-history-wrong](what-if-calls-a-sound-history-wrong.md): What-if called a sound history wrong.
+- [what-if-counts-twice](what-if-counts-twice.md): What-if counted moved requests twice, or panicked.
 - [what-if-misses-the-hot-actor](what-if-misses-the-hot-actor.md): What-if did not try a busy actor's code.
 - [what-if-says-same-for-a-fixed-callee](what-if-says-same-for-a-fixed-callee.md): What-if said "the same" for a callee that no longer runs out of fuel.
 - [wide-feed-loses-recipients](wide-feed-loses-recipients.md): Three clients dropped an event's recipients.

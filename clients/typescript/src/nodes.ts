@@ -37,7 +37,7 @@ export class Nodes {
   readonly #attemptLimitMs: number;
   readonly #probes: Probes;
   #cluster: string | undefined;
-  /** The addresses in its own site, if there are others too. */
+  /** The addresses to which it returns. */
   #near: string[] | undefined;
   #nextReturnMs = 0;
   #hasProbed = false;
@@ -99,6 +99,7 @@ export class Nodes {
     if (!near.includes(this.current)) this.current = near[Math.floor(Math.random() * near.length)]!;
     // The other sites get their turns only after this one's nodes.
     if (near.length < answering.length) [this.#near, this.#urls] = [near, [...new Set([this.current, ...near, ...this.#urls])]];
+    this.#near = this.#probes.givenBefore(answering) ?? this.#near;
     [this.#cluster, this.#hasProbed] = [cluster, true];
   }
 

@@ -67,11 +67,17 @@ export class Probes {
     return { answering: [...this.#clusters].filter((it) => it[1] === cluster).map(([url]) => url), cluster };
   }
 
-  /** Those of them in the site of the first address that was given. All, if there are none. */
+  /** Those of them in the site of the one that was given first. All, if that names none. */
   near(urls: string[]): string[] {
-    const own = this.#sites.get(this.urls[0]!);
+    const own = this.#sites.get(this.urls.find((it) => urls.includes(it))!);
     const near = urls.filter((url) => own && this.#sites.get(url) === own);
     return near.length > 0 ? near : urls;
+  }
+
+  /** The addresses before all of these, which may be all of the client's own site. */
+  givenBefore(urls: string[]): string[] | undefined {
+    const first = this.urls.findIndex((it) => urls.includes(it));
+    return first > 0 && this.#sites.get(this.urls[first]!) ? this.urls.slice(0, first) : undefined;
   }
 
   async #change(limitMs: number, signal?: AbortSignal): Promise<void> {

@@ -48,6 +48,9 @@ fn a_module_is_the_same_wherever_it_is_built() {
 #[test]
 fn a_module_is_the_same_wherever_a_package_outside_its_workspace_lies() {
     let folder = tempfile::tempdir().unwrap();
+    let script = r#"fn main() {
+        std::fs::copy("source.rs", std::env::var("OUT_DIR").unwrap() + "/made.rs").unwrap();
+    }"#;
     let modules = ["here", "some where/else"].map(|place| {
         let app = "package = { name = 'small-app', edition = '2024' }\n\
                    dependencies.part.path = '../part'\n[workspace]";
@@ -55,13 +58,15 @@ fn a_module_is_the_same_wherever_a_package_outside_its_workspace_lies() {
             ("app/Cargo.toml", app),
             ("app/src/lib.rs", "pub use part::*;"),
             ("part/Cargo.toml", "package = { name = 'part', edition = '2024' }"),
-            ("part/src/lib.rs", SOURCE),
+            ("part/src/lib.rs", r#"include!(concat!(env!("OUT_DIR"), "/made.rs"));"#),
+            ("part/build.rs", script),
+            ("part/source.rs", SOURCE),
         ] {
             crank_forge::lay::file(&folder.path().join(place).join(name), text.as_bytes()).unwrap();
         }
         build_as_it_is(&folder.path().join(place).join("app")).unwrap()
     });
-    assert!(String::from_utf8_lossy(&modules[0]).contains("/crates/part-0.0.0/src/lib.rs"));
+    assert!(String::from_utf8_lossy(&modules[0]).contains("/crates/part-0.0.0/out/made.rs"));
     assert!(modules[0] == modules[1]);
 }
 

@@ -155,6 +155,9 @@ impl<D: Destination> Sink<'_, D> {
         loop {
             match self.destination.resume(&feed.origin).await? {
                 Saved::Cursor(cursor) => return Ok(cursor),
+                Saved::Part(words) if self.has_resumed => {
+                    return Err(Error::Passing(format!("the sink waits for a restore: {words}")));
+                }
                 _ if self.has_resumed => {
                     let words = "what the sink had saved is not all there, so it waits for a \
                                  restore. To begin anew instead, start it again";

@@ -105,6 +105,7 @@ class Nodes:
             if len(near) < len(answering):
                 self._near = near
                 self._urls = sorted(self._urls, key=lambda it: (it != self.current, it not in near))
+            self._near = self._probes.given_before(answering) or self._near
             self._cluster, self._has_probed = cluster, True
         return max(0.001, deadline - time.monotonic())
 

@@ -76,9 +76,14 @@ class Probes:
             return [url for url, cluster in self._clusters.items() if cluster == ours], ours
 
     def near(self, urls: Sequence[str]) -> list[str]:
-        """Those of them in the site of the first address that was given. All, if there are none."""
-        own = self._sites.get(self._urls[0])
-        return [url for url in urls if own and self._sites.get(url) == own] or list(urls)
+        """Those of them in the site of the one that was given first. All, if that names none."""
+        own = self._sites.get(min(urls, key=self._urls.index))
+        return [url for url in urls if self._sites.get(url) == own] if own else list(urls)
+
+    def given_before(self, urls: Sequence[str]) -> list[str]:
+        """The addresses before all of these, which may be all of the client's own site."""
+        first = min(map(self._urls.index, urls))
+        return list(self._urls[:first]) if self._sites.get(self._urls[first]) else []
 
     def serves(self, url: str, cluster: str | None) -> bool:
         """Asks an address whether it is a node of this cluster that is ready."""

@@ -1,4 +1,4 @@
-//! What a sink whose folder is lost has left in the topic.
+//! What a sink whose folder is lost, or put back from a copy, has left in the topic.
 
 use std::time::{Duration, UNIX_EPOCH};
 
@@ -46,6 +46,14 @@ impl EarlierRecords {
         }
         self.0.retain(|(partition, _)| due.iter().all(|it| it.0 != *partition));
         Ok(due)
+    }
+
+    /// Adds the last records that lie beyond a folder's cursor, which is then an old copy.
+    pub fn add_beyond(&mut self, last: Vec<(u32, String)>, own: Option<&str>) {
+        let is_new =
+            |it: &(u32, String)| time_ms(&it.1) > own.and_then(time_ms) && !self.0.contains(it);
+        let new = Vec::from_iter(last.into_iter().filter(is_new));
+        self.0.extend(new);
     }
 
     /// Forgets those for which the sink's own cursor now stands.

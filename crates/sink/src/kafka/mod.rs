@@ -48,6 +48,8 @@ pub struct Kafka {
     producer: Producer,
     /// Whether a delivery has failed, after which the library's producer may refuse all others.
     is_spent: bool,
+    /// Whether this process has compared the folder with the topic.
+    has_read_topic: bool,
     spool: Spool,
     header: Header,
 }
@@ -66,7 +68,14 @@ impl Kafka {
             Settings::default().and(&DEFAULTS)?.and(&parse_settings(&own)?)?.and(&brokers)?;
         let producer = Producer::new(&settings.and(&REQUIRED)?, topic)?;
         let header = Header { topic: topic.into(), ..Header::default() };
-        Ok(Self { settings, producer, is_spent: false, spool: Spool::open(folder)?, header })
+        Ok(Self {
+            settings,
+            producer,
+            is_spent: false,
+            has_read_topic: false,
+            spool: Spool::open(folder)?,
+            header,
+        })
     }
 
     fn deliver(&mut self, events: &[Event]) -> Result<(), Error> {
@@ -154,8 +163,15 @@ impl Destination for Kafka {
                 return Err(Error::Lasting(words));
             }
             self.header = saved;
+            if !self.has_read_topic {
+                let Header { topic, partitions, cursor, earlier, .. } = &mut self.header;
+                earlier.add_beyond(
+                    tail::last_cursors(&self.settings, topic, *partitions)?,
+                    cursor.as_deref(),
+                );
+            }
             self.deliver(&unconfirmed)?;
-            self.header.cluster = Some(origin.cluster.clone());
+            (self.header.cluster, self.has_read_topic) = (Some(origin.cluster.clone()), true);
             Ok(Saved::Cursor(self.header.cursor.clone()))
         })
     }

@@ -52,8 +52,11 @@ impl Destination for Postgres {
             }
             self.tables.end_silent_writer(&work).await?;
             let position = self.tables.position(&work, origin).await?;
-            self.tables.add_end_mark(&work).await?;
             work.commit().await?;
+            let position = match position {
+                Ok(position) => position,
+                Err(lack) => return Ok(lack),
+            };
             Ok(Saved::Cursor(self.session.insert((connection, position)).1.cursor.clone()))
         })
         .await

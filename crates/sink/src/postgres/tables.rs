@@ -46,7 +46,7 @@ pub struct Tables {
     events: String,
     retracted: String,
     cursor: String,
-    /// A materialized view. Postgres fills those at the very end of a restore, after triggers and grants.
+    /// A materialized view. Postgres fills those at the very end of a restore, after triggers and grants. An earlier release made none.
     end_mark: String,
     /// Not quoted.
     name: String,
@@ -109,20 +109,6 @@ impl Tables {
         })
     }
 
-    /// Does nothing if it is there, or if this role may only use tables that an earlier release has made.
-    pub async fn add_end_mark(&self, work: &Transaction<'_>) -> Result<(), Error> {
-        let Self { end_mark, .. } = self;
-        let create = format!(
-            "do $$ begin
-               if to_regclass('{end_mark}') is null then
-                 create materialized view {end_mark} as select true as has_ended;
-               end if;
-             exception when insufficient_privilege or duplicate_table or unique_violation then
-             end $$"
-        );
-        Ok(work.batch_execute(&create).await?)
-    }
-
     /// Begins a write. Other writers wait from here on. It never waits while it holds a table, which could deadlock a restore.
     pub async fn lock(&self, work: &Transaction<'_>) -> Result<(), Error> {
         let Self { events, retracted, cursor, .. } = self;
@@ -158,10 +144,10 @@ impl Tables {
         &self,
         work: &Transaction<'_>,
         origin: &Origin,
-    ) -> Result<Position, Error> {
+    ) -> Result<Result<Position, Saved>, Error> {
         let Self { events, cursor, .. } = self;
         let row = work.query_opt(&format!("select * from {cursor}"), &[]).await?;
-        let row = row.ok_or_else(|| Error::Lasting(format!("{cursor} has lost its row")))?;
+        let Some(row) = row else { return Ok(Err(Saved::Part(format!("{cursor} has no row")))) };
         let has_column = row.columns().iter().any(|it| it.name() == "cluster");
         let cluster = if has_column { row.try_get("cluster")? } else { None };
         let forget = format!("run: update {cursor} set cluster = null");
@@ -171,7 +157,7 @@ impl Tables {
                 .await?;
         }
         let (cursor, number) = (row.try_get("cursor")?, row.try_get("number")?);
-        Ok(Position { cluster: origin.cluster.clone(), cursor, number })
+        Ok(Ok(Position { cluster: origin.cluster.clone(), cursor, number }))
     }
 
     /// Does nothing if another sink was first.
@@ -191,6 +177,7 @@ impl Tables {
         }
         let definitions = format!(
             "drop materialized view if exists {end_mark};
+             create materialized view {end_mark} as select true as has_ended;
              create table {events} ({DEFINITIONS});
              create index on {events} (kernel, batch);
              create table {retracted} ({DEFINITIONS}, retracted_at timestamptz not null default now());

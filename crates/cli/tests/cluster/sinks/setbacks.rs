@@ -390,3 +390,20 @@ fn a_new_folder_refuses_a_topic_with_events_that_a_restore_has_lost() {
     let said = String::from_utf8(refused.stderr).unwrap();
     assert!(refused.status.code() == Some(1) && said.contains("use a new topic"), "{said}");
 }
+
+#[test]
+fn kafka_gets_a_recoverys_retractions_though_the_folder_is_an_old_copy() {
+    let brokers = Brokers::start();
+    let Loss { mut cluster, .. } = Loss::seen_by(|cluster| {
+        catch_up(to_kafka(cluster, &brokers));
+        let file = cluster.folder().join("trades-sink/cursor");
+        let mut header: serde_json::Value = fs::read_to_string(&file).unwrap().parse().unwrap();
+        header["cursor"] = whole_feed(cluster)[0]["cursor"].clone();
+        fs::write(file, header.to_string()).unwrap();
+    });
+    recover(&mut cluster, &[]);
+    catch_up(to_kafka(&cluster, &brokers));
+    let mut stand = Vec::from_iter(brokers.partitions().0.iter().flat_map(|it| booked(it)));
+    stand.sort_unstable();
+    assert_eq!(stand, [1, 2]);
+}

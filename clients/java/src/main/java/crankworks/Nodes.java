@@ -38,7 +38,7 @@ final class Nodes {
   /** What each address said first. */
   private final Map<String, String> clusters = new HashMap<>();
   private final Map<String, String> sites = new HashMap<>();
-  /** Those in the site of the first address that was given. */
+  /** Those to which it returns. */
   private List<String> near = List.of();
   private long nextReturnMs;
   private int current;
@@ -80,12 +80,15 @@ final class Nodes {
 
   /** Puts the addresses in order. The other sites get their turns only after this one's nodes. */
   private void decide() {
-    String own = sites.getOrDefault(urls.get(0), "");
     // An address that names no cluster may be waiting to join.
     var ours = urls.stream().filter(url -> cluster.equals(clusters.get(url))).toList();
+    String own = sites.get(ours.get(0));
+    var silentFirst = List.copyOf(urls.subList(0, urls.indexOf(ours.get(0))));
     near = ours.stream().filter(url -> !own.isEmpty() && own.equals(sites.get(url))).toList();
     Collections.shuffle(urls);
     urls.sort(Comparator.comparing(url -> near.contains(url) ? 0 : ours.contains(url) ? 1 : 2));
+    // The first addresses may be all of its own site.
+    near = own.isEmpty() || silentFirst.isEmpty() ? near : silentFirst;
     isDecided = true;
   }
 
