@@ -28,6 +28,8 @@ A trace of one such trade showed two causes.
 | With the first alone | 0.3 to 0.8 | 25 to 32 |
 | With both | 0.3 to 0.5 | 25 to 31 |
 
+The first was then still the wider rule below. As it is, the test's three runs take 0.25 to 0.36 s.
+
 **A wrong guess:** that no request should move to a vat without a crowd. A request that has moved tells its own kernel of no further crowd, so kernels then disagreed on the busiest.
 Three overloaded accounts of the clearing example made 0.5 trades a round in place of 9.7.
 
@@ -36,3 +38,4 @@ A request that calls a busy firm first and a crowded actor afterwards still move
 ## Test
 
 `trades_of_a_busy_contract_do_not_move_to_a_busier_firm` in the simulator. `each_of_a_crowd_that_reads_calls_and_writes_runs_only_a_few_times` on bare kernels, where each made 223 deliveries before.
+The first reproduction shows it too seldom to prove a fix, and was not run again.

@@ -16,7 +16,10 @@ A first fix let a round go on at once if none of its kernels had run a batch. A 
 
 ## Fix
 
-A home no longer guesses. [Each kernel says what rest it needs](../kernels-bound-their-fences.md), from how long its batches have really waited. A burst of more than 600 ms of rounds is still refused in part.
+A home no longer guesses. [Each kernel says what rest it needs](../kernels-bound-their-fences.md), from how long its batches have really waited.
+
+The reproduction was run again, beside 20 writes a second and on a build that is not optimised. None of 600 views at 150 a second is refused, where 192 were. Of a burst of 400, 18 are, where 240 were.
+That burst took 0.63 s, and any that takes more than 600 ms of rounds is still refused in part.
 
 ## Test
 
