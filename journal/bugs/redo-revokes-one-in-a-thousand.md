@@ -6,3 +6,5 @@
 - **Seed 11056 is open.** A saga holds amounts side by side at a branch, and the home refuses one. By reading: a failed request had made the asset scarce, and is not run again. So the hold is refused after another number of waits. Each wait is a step, and only the last step's effects are dropped with the failure, so the dealings differ.
 - **Two more are open,** from 600 stories with relays. In one, a workflow's debit waited while its home gathered rights, and the redo refused it at once, which is the kind of seed 11056. In the other, a transaction that was open at the cut took its place in a line, and a later debit that had first passed it waited there. The request that had read that one's write was revoked. Both were listed.
 - **The test.** `every_story_is_redone_exactly` is expected to fail.
+
+An independent check of waiting for funds saw two more on real nodes, which have no test. With the homes' kernel lost but no request, a transaction that had waited twice was revoked. With the roots' kernel lost, 7 of 100 changes that had been refused as `Short` were made, some from funds that came after their deadlines, since a redo does not look back. The reports listed all.
