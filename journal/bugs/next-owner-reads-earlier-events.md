@@ -14,7 +14,7 @@ A follower must have no gap, so that does not hold for an end after its stream b
 | A margin around the end | Clocks have no bound here, and a successor would lose its first events, or its predecessor would read them |
 | The emitter asks the recipient's kernel | It is exact, but adds a round trip to every trade |
 | Hide an event from both owners unless messages between the two kernels show its order | Two kernels that exchange no message show no order, so every such event of a reused name would be hidden |
-| Publish on the recipient's kernel, but only for a type of which some actor was ever destroyed | It is exact, and costs the trade nothing. The first `destroy` of a type must tell all kernels and wait for their clocks, an event for several kernels needs a copy on each, and `emit_to` would wait for a kernel that is down. Not built, but [within one transaction](transactions-event-goes-to-the-wrong-owner.md) it is |
+| Publish on the recipient's kernel, but only for a type of which some actor was ever destroyed | It is exact, and costs the trade nothing. The first `destroy` of a type must tell all kernels and wait for their clocks, an event for several kernels needs a copy on each, and `emit_to` would wait for a kernel that is down. Not built. [Within one transaction](transactions-event-goes-to-the-wrong-owner.md) it was, and it changed the order of an emitter's events |
 | A `destroy` has every kernel note a border, and the name stays vacant until all have | It is exact. It costs a message to each kernel for each `destroy`, and no name can be taken again while any kernel is down. Not built |
 
 `an_event_from_a_kernel_whose_clock_is_ahead_stays_with_its_owner` shows it, and is expected to fail. An app avoids it by calling a method of the recipient that emits the event.

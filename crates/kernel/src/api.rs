@@ -3,6 +3,7 @@
 pub mod admissions;
 pub mod batch;
 pub mod event_log;
+pub mod event_stamp;
 pub mod fault;
 pub mod fetch;
 pub mod generation;
@@ -12,6 +13,7 @@ pub mod imbalance;
 pub mod in_flight;
 pub mod members;
 pub mod memory;
+pub mod name_set;
 pub mod objection;
 pub mod origin;
 pub mod output;

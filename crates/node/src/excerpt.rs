@@ -8,8 +8,8 @@ use std::ops::Range;
 
 use crank_abi::Address;
 use crank_kernel::{
-    ActorId, Admissions, BatchIndex, BranchBooks, Event, Hash, KeyDigest, Mark, Notice, Outcome,
-    Outputs, RequestId, Time,
+    ActorId, Admissions, BatchIndex, BranchBooks, Event, EventStamp, Hash, KeyDigest, Mark, Notice,
+    Outcome, Outputs, RequestId, Time,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -91,7 +91,9 @@ impl Excerpt {
         }
         for (position, end) in (0_u32..).zip(emitted.iter()).filter(|(_, event)| event.is_end()) {
             let Event { recipients, data, .. } = end.decode();
-            let key = key_of_ends(&recipients[0]);
+            let (key, mut stamp) = (key_of_ends(&recipients[0]), Vec::new());
+            end.stamp().inspect(|it| it.write(&mut stamp));
+            let data = if stamp.is_empty() { data } else { [&stamp[..], &data].concat().into() };
             let bytes = excerpt.encode(&key.0, &(until.time, position, data));
             excerpt.slots.push(Slot { tag: Tag::of_key(key), position, bytes });
             excerpt.requests += 1;
@@ -207,13 +209,13 @@ pub fn key_of_ends(actor: &ActorId) -> KeyDigest {
     KeyDigest(*Hash::of(&name).0.first_chunk().expect("a hash is longer"))
 }
 
-/// An end's time, its position in its batch and its data, if a record is of one with this key.
+/// An end's time, its position in its batch and its data behind any stamp, if a record is of one with this key.
 pub fn decode_end(record: &[u8], key: KeyDigest) -> Option<(Time, u32, &[u8])> {
     postcard::from_bytes(record.strip_prefix(&key.0)?).ok()
 }
 
 /// The event in a record.
 pub fn decode_event(record: &[u8]) -> Option<Event> {
-    let (event, crank, request) = postcard::from_bytes(record).ok()?;
+    let (event, crank, request) = postcard::from_bytes(EventStamp::split(record).1).ok()?;
     Some(Event { crank, request, ..event })
 }

@@ -71,7 +71,7 @@ pub fn corrections(cut: &Cut, muted: &[&EventLog]) -> Vec<Vec<RecordedEvent>> {
         old.chain(muted.iter().map(|event| (None, event))).enumerate().map(
             move |(place, (batch, event))| {
                 let (content, request) =
-                    (xxh3_128(event.bytes()), event.origin().1.map(|it| it.key));
+                    (xxh3_128(event.content()), event.origin().1.map(|it| it.key));
                 Emitted { content, request, batch, place: (kernel, place), event }
             },
         )

@@ -76,7 +76,7 @@ impl History {
     pub fn destroy(&mut self, actors: &[(ActorId, u8)]) {
         let (mark, mut outputs) = (self.next_mark(self.mark.time), Outputs::default());
         for (actor, state) in actors {
-            outputs.emitted.add_end(0, actor.address(), &[*state]);
+            outputs.emitted.add_end((0, None), actor.address(), &[*state]);
         }
         self.add(outputs, mark, false);
     }

@@ -7,7 +7,7 @@ use crank_abi::Address;
 use serde_bytes::Bytes;
 
 use crate::collections::encoding::{append, decode, take};
-use crate::{Event, RecordedEvent, RequestId};
+use crate::{Event, EventStamp, RecordedEvent, RequestId};
 
 /// The emitter of an [end](crate::crank::last_state). No actor has an empty type.
 pub(crate) const ENDS: Address<'static> = Address { actor_type: "", id: "" };
@@ -40,18 +40,37 @@ impl EventLog {
         &mut self,
         crank: u64,
         emitter: Address<'_>,
+        event: (&str, &[u8]),
+        recipients: &[Address<'_>],
+    ) {
+        self.add_stamped((crank, None), emitter, event, recipients);
+    }
+
+    /// The same for one that may have a stamp.
+    pub(crate) fn add_stamped(
+        &mut self,
+        (crank, stamp): (u64, Option<EventStamp>),
+        emitter: Address<'_>,
         (topic, data): (&str, &[u8]),
         recipients: &[Address<'_>],
     ) {
         let start = self.bytes.len();
+        if let Some(stamp) = stamp {
+            stamp.write(&mut self.bytes);
+        }
         append(&mut self.bytes, &(emitter, topic, Bytes::new(data), recipients));
         let (length, is_addressed) = (self.bytes.len() - start, !recipients.is_empty());
         self.entries.push(Entry { length, is_addressed, crank, request: None });
     }
 
     /// Adds the [end](Event::is_end) of an actor.
-    pub fn add_end(&mut self, crank: u64, actor: Address<'_>, last_state: &[u8]) {
-        self.add(crank, ENDS, ("", last_state), &[actor]);
+    pub fn add_end(
+        &mut self,
+        at: (u64, Option<EventStamp>),
+        actor: Address<'_>,
+        last_state: &[u8],
+    ) {
+        self.add_stamped(at, ENDS, ("", last_state), &[actor]);
     }
 
     /// Moves the last event before an end that it follows. What a handler emits after its `destroy` is still its own actor's.
@@ -73,7 +92,7 @@ impl EventLog {
 
     /// Adds one that a recovery has recorded, unless that is malformed.
     pub(crate) fn add_recorded(&mut self, RecordedEvent { bytes, origin }: &RecordedEvent) {
-        let Some(event) = decode::<Event>(bytes) else { return };
+        let Some(event) = decode::<Event>(EventStamp::split(bytes).1) else { return };
         let ((crank, request), is_addressed) = (*origin, !event.recipients.is_empty());
         self.bytes.extend_from_slice(bytes);
         self.entries.push(Entry { length: bytes.len(), is_addressed, crank, request });
@@ -145,9 +164,19 @@ impl EventLog {
 }
 
 impl<'a> EncodedEvent<'a> {
-    /// Its [`Event`] in postcard, which leaves out what [`origin`](Self::origin) gives.
+    /// Its stamp, if it has one, and then its [`content`](Self::content).
     pub fn bytes(self) -> &'a [u8] {
         self.bytes
+    }
+
+    /// Its [`Event`] in postcard, which leaves out what [`origin`](Self::origin) gives.
+    pub fn content(self) -> &'a [u8] {
+        EventStamp::split(self.bytes).1
+    }
+
+    /// Where it stands among the ends of its transaction, if readers must be told.
+    pub fn stamp(self) -> Option<EventStamp> {
+        EventStamp::split(self.bytes).0
     }
 
     pub(crate) fn is_addressed(self) -> bool {
@@ -156,7 +185,7 @@ impl<'a> EncodedEvent<'a> {
 
     /// The same as [`Event::is_end`]. An empty text is one zero.
     pub fn is_end(self) -> bool {
-        self.bytes.starts_with(&[0, 0])
+        self.content().starts_with(&[0, 0])
     }
 
     /// Its [crank](Event::crank) and its [request](Event::request).
@@ -166,13 +195,13 @@ impl<'a> EncodedEvent<'a> {
 
     /// The actor that has emitted it.
     pub fn emitter(self) -> Address<'a> {
-        take(self.bytes).expect("the log has encoded it").0
+        take(self.content()).expect("the log has encoded it").0
     }
 
     /// The same as [`Event::feeds`], without an allocation.
     pub fn feeds(self) -> impl Iterator<Item = Address<'a>> {
         let ((emitter, _topic, _data, count), mut rest) =
-            take::<(Address<'_>, &Bytes, &Bytes, usize)>(self.bytes)
+            take::<(Address<'_>, &Bytes, &Bytes, usize)>(self.content())
                 .expect("the log has encoded it");
         let recipients = std::iter::from_fn(move || {
             let recipient;
@@ -185,6 +214,6 @@ impl<'a> EncodedEvent<'a> {
     /// The event.
     pub fn decode(self) -> Event {
         let (crank, request) = self.origin();
-        Event { crank, request, ..decode(self.bytes).expect("the log has encoded it") }
+        Event { crank, request, ..decode(self.content()).expect("the log has encoded it") }
     }
 }

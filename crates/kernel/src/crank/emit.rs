@@ -9,7 +9,7 @@ use crate::api::rules::{BYTE_FUEL, RECIPIENTS_MAX};
 use crate::guest::{Halt, check_size};
 use crate::state::State;
 use crate::tasks::effects::Effects;
-use crate::{DeliveryId, NAME_BYTES_MAX, RETRACTED, VALUE_BYTES_MAX};
+use crate::{DeliveryId, EventStamp, NAME_BYTES_MAX, RETRACTED, VALUE_BYTES_MAX};
 
 /// Adds an event to a crank's effects.
 pub(crate) fn emit(
@@ -17,6 +17,7 @@ pub(crate) fn emit(
     (delivery, emitter): (DeliveryId, Address<'_>),
     (topic, data): (&str, &[u8]),
     recipients: &[Address<'_>],
+    stamp: Option<EventStamp>,
 ) -> Result<(), Halt> {
     check_size("an event's topic", topic, NAME_BYTES_MAX)?;
     check_size("an event", data, VALUE_BYTES_MAX)?;
@@ -27,7 +28,7 @@ pub(crate) fn emit(
     }
     effects.undos.note_event();
     let emitter = Address { id: home_id(emitter.id), ..emitter };
-    effects.events.add(delivery.position, emitter, (topic, data), recipients);
+    effects.events.add_stamped((delivery.position, stamp), emitter, (topic, data), recipients);
     // Another handler's end lies before this one's savepoint, and nothing may move across that.
     if let Some(end) = effects.own_end.as_mut().filter(|it| **it + 2 == effects.events.len()) {
         effects.events.keep_end_last();
@@ -86,6 +87,6 @@ fn an_actor_cannot_emit_a_retraction() {
     let delivery =
         DeliveryId { kernel: crate::KernelId(0), batch: crate::BatchIndex(1), position: 0 };
     let from = (delivery, Address { actor_type: "desk", id: "d" });
-    let emits = |topic| emit(&mut Effects::default(), from, (topic, &[0xf6]), &[]).is_ok();
+    let emits = |topic| emit(&mut Effects::default(), from, (topic, &[0xf6]), &[], None).is_ok();
     assert_eq!(["retracted", "retracted:settled", "retracted:*"].map(emits), [true, false, false]);
 }

@@ -16,7 +16,7 @@ use crate::collections::encoding::decode;
 use crate::crank::txn::reads::Overlay;
 use crate::parts::rows::is_escrows;
 use crate::state::State;
-use crate::{EventLog, FEED_GUARD, Fault, VALUE_BYTES_MAX};
+use crate::{EventLog, EventStamp, FEED_GUARD, Fault, VALUE_BYTES_MAX};
 
 /// The data of an end.
 #[derive(Serialize, Deserialize)]
@@ -32,19 +32,20 @@ impl LastState {
         state: &State,
         (actor, name): (Address<'_>, &ActorName),
         (events, crank): (&mut EventLog, u64),
+        stamp: Option<EventStamp>,
     ) -> Result<u64, Fault> {
         let guard =
             || state.resolve_public(Caller::Client(""), actor, FEED_GUARD, MethodKind::View);
         if home_id(actor.id) != actor.id {
             return Ok(0);
         } else if guard().is_err() {
-            events.add_end(crank, actor, &[]);
+            events.add_end((crank, stamp), actor, &[]);
             return Ok(0);
         }
         let root = state.actors.root(name)?.map(ByteBuf::from);
         let last = Self { root, rows: Self::rows_of(state, name)? };
         let data = postcard::to_extend(&last, Vec::new()).expect("our own types always encode");
-        events.add_end(crank, actor, &data);
+        events.add_end((crank, stamp), actor, &data);
         Ok(BYTE_FUEL * data.len() as u64)
     }
 

@@ -14,7 +14,7 @@
 //! | [`sends`] | Delivering a message before a later call to the same actor |
 //! | [`circles`] | Transactions that wait for each other's lanes |
 //! | [`time`] | Keeping the time that handlers read in the serial order |
-//! | [`events`] | Publishing an event where its recipient is destroyed |
+//! | [`events`] | Ordering an event and the `destroy` of its recipient |
 //! | [`timers`] | Cancelling another part's timer |
 //! | [`waits`] | Meeting a lock, waiting, and being woken |
 //! | [`letting_go`] | Holding nothing while a wait leads to what is paused or down |

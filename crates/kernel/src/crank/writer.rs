@@ -233,6 +233,7 @@ impl Answers for Writer<'_, '_> {
                     (self.crank.id, self.actor),
                     (topic, data),
                     &[],
+                    None,
                 )?;
             }
             Ask::EmitTo { actor_type, ids, topic, data } => {
@@ -390,10 +391,11 @@ impl<'a> Writer<'a, '_> {
         for map in maps.into_iter().filter(|map| !is_escrows(map)) {
             check_new_map(self.lens(), map, converted)?;
         }
+        let stamp = self.crank.stamp_for_end(self.actor)?;
         let effects = &mut self.crank.work.effects;
         effects.own_end = Some(effects.events.len());
         let events = (&mut effects.events, self.crank.id.position);
-        let end_fuel = LastState::emit(self.crank.state, (self.actor, self.name), events)?;
+        let end_fuel = LastState::emit(self.crank.state, (self.actor, self.name), events, stamp)?;
         Ok(end_fuel + self.remove_all()?)
     }
 
@@ -542,11 +544,8 @@ impl<'a> Writer<'a, '_> {
         if self.program.manifest.actor_type(actor_type).is_none() {
             check_app(self.crank.state, self.actor.actor_type, actor_type)?;
         }
-        if self.crank.work.scope.run.thread.events.redirected.is_empty()
-            || !self.publish_at_recipient(event, &to)?
-        {
-            emit(&mut self.crank.work.effects, from, event, &to)?;
-        }
+        let stamp = self.crank.stamp_for_event(&to);
+        emit(&mut self.crank.work.effects, from, event, &to, stamp)?;
         Ok(EFFECT_FUEL + copies_fuel(self.actor, event, &to))
     }
 

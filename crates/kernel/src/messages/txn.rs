@@ -9,13 +9,14 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::api::id::ModuleTag;
+use crate::api::name_set::Names;
 use crate::api::origin::Origin;
 use crate::api::rules::TICK_BITS;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Handover, Lane, Message};
-use crate::messages::names::{EventNames, Names};
+use crate::messages::names::EventNames;
 use crate::messages::refusals::{Locking, Refusals};
-use crate::{ActorId, KernelId, Time};
+use crate::{ActorId, EventStamp, KernelId, Time};
 
 /// Names a transaction by the vat in which it began. That vat's kernel is its root.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -192,7 +193,7 @@ impl Thread {
         self.fuel = self.fuel.saturating_add(other.fuel.saturating_sub(fuel_before));
         self.fuel_factor = self.fuel_factor.max(other.fuel_factor);
         self.has_sent |= other.has_sent;
-        self.events.add(other.events);
+        self.events.add(&other.events);
         self.has_changes |= other.has_changes;
         self.refusals.merge(other.refusals);
         self.is_at_branch |= other.is_at_branch;
@@ -390,8 +391,8 @@ pub(crate) enum Setback {
     PartFailed(Failure),
     /// It was [a check](crate::txn::extensions), and has asked for this deadline, unless it has not come to that wait.
     Checked(Option<Time>),
-    /// It destroys these actors, and other kernels have [events](crate::crank::txn::events) for them.
-    Destroys(Names),
+    /// It destroys actors that other kernels may have [events](crate::crank::txn::events) for, and needs stamps that cover this one.
+    Destroys(Box<EventStamp>),
     /// It rests on a refusal that [needed a lock](crate::crank::txn::refusal_order).
     UnlockedRefusal(Locking),
     /// It writes what it has read under this lock before a call, and an older transaction has read that too.

@@ -11,10 +11,10 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::actors::ActorName;
+use crate::api::name_set::Names;
 use crate::api::slots::Slots;
 use crate::collections::lookup::Lookup;
 use crate::messages::message::{Lane, Sender};
-use crate::messages::names::Names;
 use crate::messages::txn::{LogicalTime, TxnId};
 use crate::txn::holders::Holders;
 use crate::txn::record::Kernels;

@@ -4,13 +4,13 @@ use crank_abi::{Caller, Envelope, Failure, VatId};
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::api::name_set::Names;
 use crate::api::rules::WAITS_BEFORE_LOCKING;
 use crate::api::slots::Slots;
 use crate::checkpoint::stored::Stored;
 use crate::collections::format_7;
 use crate::collections::prefetch::prefetch;
 use crate::messages::message::{Body, Handle, Lane, Message, Waiter};
-use crate::messages::names::Names;
 use crate::messages::refusals::Locking;
 use crate::messages::txn::{Deadline, LogicalTime, Need, Terms, TxnId, TxnMessage};
 use crate::txn::extensions::Extensions;
@@ -18,7 +18,7 @@ use crate::txn::holds::Holds;
 use crate::txn::locks::{Age, Claimant, Lock, Mode};
 use crate::txn::prepared::Prepared;
 use crate::txn::tape::Tape;
-use crate::{ActorId, BatchIndex, DeliveryId, Fault, KernelId, KeyDigest, Time};
+use crate::{ActorId, BatchIndex, DeliveryId, EventStamp, Fault, KernelId, KeyDigest, Time};
 
 pub(crate) type Kernels = SmallVec<[KernelId; 2]>;
 
@@ -105,9 +105,9 @@ pub(crate) struct Root {
     /// Nothing until an attempt has ended.
     #[serde(deserialize_with = "format_7::added")]
     pub extensions: Option<Box<Extensions>>,
-    /// The actors whose [events](crate::crank::txn::events) are published on their own kernels.
+    /// The first stamp of each attempt, if its [events](crate::crank::txn::events) need any.
     #[serde(deserialize_with = "format_7::added")]
-    pub redirected: Names,
+    pub stamp: Option<Box<EventStamp>>,
     /// The locks that its attempts take to write even when they read.
     #[serde(deserialize_with = "format_7::added")]
     pub rewrites: Names,
@@ -410,7 +410,7 @@ impl Root {
             need_deadlines,
             behind: None,
             extensions: None,
-            redirected: Names::default(),
+            stamp: None,
             rewrites: Names::default(),
         }
     }

@@ -1,6 +1,6 @@
 //! How actors, waits and requests end. The actors are in the TypeScript project `endings`.
 
-use crank_kernel::{Command, Time};
+use crank_kernel::{Command, EventStamp, Time};
 
 use crate::cluster::Cluster;
 use crate::network::Weather::Calm;
@@ -40,12 +40,18 @@ fn a_split_ends_with_an_actor_that_the_same_transaction_destroys() {
     assert!(payment.contains("no such wallet"), "{payment}");
 }
 
-/// Where an actor's end was published, or else an event. Feeds go by these to tell whose an event is.
-fn place_of(cluster: &Cluster, is_end: bool) -> (Time, usize) {
-    let batches = cluster.members.iter().flat_map(|member| &member.log);
-    let mut places = batches.flat_map(|(batch, outputs)| {
+/// The kernel that has published an actor's end, or else an event, with its place there and its stamp. Feeds go by these to tell whose an event is.
+fn place_of(cluster: &Cluster, is_end: bool) -> (usize, (Time, usize), Option<EventStamp>) {
+    let batches = cluster
+        .members
+        .iter()
+        .enumerate()
+        .flat_map(|(kernel, member)| member.log.iter().map(move |it| (kernel, it)));
+    let mut places = batches.flat_map(|(kernel, (batch, outputs))| {
         let events = outputs.emitted.iter().enumerate();
-        events.filter(|it| it.1.is_end() == is_end).map(|it| (batch.time, it.0))
+        events
+            .filter(|it| it.1.is_end() == is_end)
+            .map(move |it| (kernel, (batch.time, it.0), it.1.stamp()))
     });
     let place = places.next().unwrap();
     assert_eq!(places.next(), None);
@@ -65,7 +71,13 @@ fn an_event_and_its_recipients_destroy_in_one_transaction_keep_their_order_on_an
                 .call(&format!("clerk/{first}"), "closeInbox", &(inbox, second, writes_first))
                 .bytes();
             cluster.drain();
-            let is_first = place_of(&cluster, false) < place_of(&cluster, true);
+            let [(kernel, place, stamp), (_, end, end_stamp)] =
+                [false, true].map(|it| place_of(&cluster, it));
+            assert_eq!(kernel, writer, "the event has left its emitter's kernel");
+            let is_first = match kernel {
+                0 => place < end,
+                _ => stamp.unwrap().precedes(end_stamp.unwrap()).unwrap(),
+            };
             assert_eq!(is_first, writes_first, "the root is on {root}, and the writer on {writer}");
             cluster.assert_replays(1);
         }

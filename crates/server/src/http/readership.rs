@@ -1,7 +1,7 @@
 //! An actor's view `authorize_feed` decides who reads its events, whether in its feed or in its kernel's stream.
 //!
 //! A name may pass from one actor to the next. Each has the events of that name up to [its end](crank_kernel::Event::is_end), and one that
-//! was destroyed is asked in the state that it had then.
+//! was destroyed is asked in the state that it had then. An event and an end of one transaction are ordered by [their stamps](EventStamp).
 //!
 //! Without a guard only scopes count. One that names a single actor is for the latest of that name, and for the earlier ones that its
 //! reader has been following. So a name's next owner does not read the events of the last.
@@ -12,7 +12,8 @@ use axum::http::StatusCode;
 use bytes::Bytes;
 use crank_index::{Entry, Place};
 use crank_kernel::{
-    ActorFilter, ActorId, Answer, App, Code, FEED_GUARD, IdPattern, Problem, Query, Time,
+    ActorFilter, ActorId, Answer, App, Code, EventStamp, FEED_GUARD, IdPattern, Problem, Query,
+    Subject, Time,
 };
 use crank_node::{Combined, Freshness, Operation, Reply};
 use crank_trust::{Need, now_ms};
@@ -151,6 +152,24 @@ impl Readership {
         Ok(verdict)
     }
 
+    /// The verdict on an event of an actor's feed, which may have a stamp.
+    pub async fn verdict_in_feed(
+        &mut self,
+        api: &ApiState,
+        pass: &Pass,
+        (actor, place): (&ActorId, Place),
+        stamp: Option<EventStamp>,
+    ) -> Result<Verdict, ApiError> {
+        if let Some(stamp) =
+            stamp.filter(|it| it.may_destroy(actor.address()) && !self.is_free(pass, actor))
+            && let Some(place) = place_by_stamp(api, pass, (actor, place), stamp).await?
+        {
+            // Verdicts are kept only for events that come in order.
+            return Verdict::on(api, pass, (actor, place), self.since).await;
+        }
+        self.verdict(api, pass, (actor, place)).await
+    }
+
     /// Whether the client may read all events of this name, whoever has had it.
     fn is_free(&self, pass: &Pass, actor: &ActorId) -> bool {
         self.unguarded_types.contains(&actor.actor_type) && !pass.follows_only_by_name(actor)
@@ -202,6 +221,11 @@ impl Verdict {
         if self.end.is_some() { self.admits() } else { self.leave.map(|_| true) }
     }
 
+    /// Whether the event is of an actor that has been destroyed, and the client may read it.
+    pub fn admits_to_predecessor(self) -> Result<bool, ApiError> {
+        if self.end.is_some() { self.admits() } else { Ok(false) }
+    }
+
     /// That of the actor whose event has this place. It fails only for a trouble that would meet the other actors too.
     async fn on(
         api: &ApiState,
@@ -229,8 +253,8 @@ impl Verdict {
         loop {
             match next_end(api, pass, actor, from).await? {
                 NextEnd::None => return Ok(None),
-                NextEnd::At(Entry { place, record }) if record.is_empty() => from = place.next(),
-                NextEnd::At(Entry { place, record }) => {
+                NextEnd::At(Entry { place, record }, _) if record.is_empty() => from = place.next(),
+                NextEnd::At(Entry { place, record }, _) => {
                     return Self::new(Some(place), ask(api, pass, actor, Some(record)).await)
                         .map(Some);
                 }
@@ -248,7 +272,7 @@ impl Verdict {
     ) -> Result<Option<Self>, ApiError> {
         let end = match next_end(api, pass, actor, place).await? {
             NextEnd::None => return Ok(None),
-            NextEnd::At(Entry { place, .. }) => place,
+            NextEnd::At(Entry { place, .. }, _) => place,
             NextEnd::Lost(verdict) => return Ok(Some(verdict)),
         };
         let is_anothers = end.time <= since.latest
@@ -272,7 +296,8 @@ impl Verdict {
 /// What the index knows of the first end of a name from some place on.
 enum NextEnd {
     None,
-    At(Entry),
+    /// Its record is the last state.
+    At(Entry, Option<EventStamp>),
     /// The refusal of all events that it knows nothing about.
     Lost(Verdict),
 }
@@ -289,13 +314,46 @@ async fn next_end(
     let question = Question::NextEnd { kernel, at_least, actor: actor.clone(), from };
     let end = |it| if let indexer::Answer::NextEnd(end) = it { Some(end) } else { None };
     match ask_indexes(api, (kernel, pass.principal()), question, end, deadline).await {
-        Ok(entry) => Ok(entry.map_or(NextEnd::None, NextEnd::At)),
+        Ok(None) => Ok(NextEnd::None),
+        Ok(Some(Entry { place, record })) => {
+            let (stamp, last_state) = EventStamp::split(&record);
+            Ok(NextEnd::At(Entry { place, record: record.slice_ref(last_state) }, stamp))
+        }
         Err(Untold::Lost(why, until)) => {
             let detail = format!("{why}, so nobody knows whose events {actor} had until then");
             let leave = Err(Problem::new(Code::CursorExpired, detail).into());
             Ok(NextEnd::Lost(Verdict { end: Some(until), leave }))
         }
         Err(untold) => Err(untold.into_error(kernel)),
+    }
+}
+
+/// Where another kernel's event stands among the ends of a name, if its own transaction has made some of those.
+async fn place_by_stamp(
+    api: &ApiState,
+    pass: &Pass,
+    (actor, published): (&ActorId, Place),
+    stamp: EventStamp,
+) -> Result<Option<Place>, ApiError> {
+    let kernel = api.kernel_of_named(actor).await?;
+    if kernel == published.kernel {
+        return Ok(None);
+    }
+    api.await_commits(kernel, Subject::Events).await?;
+    let (mut from, mut after_own) = (Place { time: stamp.since(), ..Place::START }, None);
+    loop {
+        let (place, end) = match next_end(api, pass, actor, from).await? {
+            NextEnd::None => return Ok(after_own),
+            NextEnd::At(Entry { place, .. }, end) => (place, end),
+            NextEnd::Lost(_) => return Ok(Some(from)),
+        };
+        from = place.next();
+        match end.and_then(|end| stamp.precedes(end)) {
+            Some(true) => return Ok(Some(place)),
+            Some(false) => after_own = Some(from),
+            None if after_own.is_some() => return Ok(after_own),
+            None => {}
+        }
     }
 }
 

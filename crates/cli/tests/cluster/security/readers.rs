@@ -218,6 +218,41 @@ fn a_scope_for_one_unguarded_actor_is_not_for_its_predecessors() {
     }
 }
 
+#[test]
+fn each_recipient_that_a_transaction_destroys_has_the_events_of_its_time_in_order() {
+    let cluster = start_diaries(3);
+    let [ada, bob] = ["ada", "bob"]
+        .map(|it| Token::new(&cluster, &format!("--principal {it} --scope locker/*/*")));
+    for (root, writer) in (0..3).flat_map(|root| (0..3).map(move |writer| (root, writer))) {
+        let id = |kernel, actor_type, stem| {
+            cluster.id_on(kernel, actor_type, &format!("{stem}{root}{writer}-")).unwrap()
+        };
+        let lockers = [id(0, "locker", "x"), id(1, "locker", "y")];
+        for locker in &lockers {
+            cluster.send(&Request::call("locker", locker, "take").args(&"ada").unwrap()).unwrap();
+        }
+        let hand_over = Request::call("fan", &id(root, "fan", "r"), "handOver");
+        cluster
+            .send(&hand_over.args(&(id(writer, "fan", "w"), &lockers[0], &lockers[1])).unwrap())
+            .unwrap();
+        let letters = |token: &Token, locker: &String| {
+            let stream =
+                token.get(&cluster, 1, &format!("/v1/feeds/locker/{locker}?follow=false")).body;
+            let events = str::from_utf8(&stream)
+                .unwrap()
+                .lines()
+                .filter_map(|it| it.strip_prefix("data: ")?.parse::<Value>().ok());
+            Vec::from_iter(events.filter(|it| it["topic"] == "letter").map(|it| it["data"].clone()))
+        };
+        let heard = [&ada, &bob].map(|token| lockers.each_ref().map(|it| letters(token, it)));
+        assert_eq!(
+            json!(heard),
+            json!([[[1], [1, 2, 3]], [[3, 4], [4]]]),
+            "the root is on {root}, and the writer on {writer}"
+        );
+    }
+}
+
 /// This is expected to fail. See `journal/bugs/next-owner-reads-earlier-events.md`.
 #[test]
 #[should_panic(expected = "the next owner has read the letter")]

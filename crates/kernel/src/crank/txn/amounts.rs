@@ -24,7 +24,6 @@ use crate::crank::parts::asks::{
 };
 use crate::crank::parts::store::FOR_TRANSACTION;
 use crate::crank::transfers::asks::check_consent;
-use crate::crank::txn::events::Publication;
 use crate::crank::writer::Writer;
 use crate::escrow::{
     Action, Aim, AskHome, Birth, Branch, Change, Decision, Message, Refusal, Request, Shortage,
@@ -90,8 +89,6 @@ pub(in crate::crank) enum Asker {
     CancelTimer(TimerId),
     /// The same for [a workflow](crate::crank::transfers), which may name the split or recovery of the actor that it means.
     Workflow { aim: Aim, known_by: Option<u64> },
-    /// Any actor, for [an event](crate::crank::txn::events) that it addresses to the callee.
-    Publish(Box<Publication>),
 }
 
 /// Its result.
@@ -264,9 +261,6 @@ impl Writer<'_, '_> {
         if let Some(HomeChange { asker: Asker::CancelTimer(timer), .. }) = change {
             return self.cancel_for_other_part(timer);
         }
-        if let Some(HomeChange { asker: Asker::Publish(event), .. }) = &change {
-            return self.publish_for(from, event);
-        }
         let change = change.filter(|_| parse_branch_id(self.actor.id).is_none());
         let HomeChange { changes, asker, lines, is_undoable } =
             change.ok_or_else(|| Halt::violation("a change is malformed"))?;
@@ -291,7 +285,7 @@ impl Writer<'_, '_> {
             Asker::Part { wants, .. } => {
                 manner.wants = parse_branch_id(from.id).map(|it| it.1).zip(wants.as_deref());
             }
-            Asker::CancelTimer(_) | Asker::Publish(_) => unreachable!("it was served above"),
+            Asker::CancelTimer(_) => unreachable!("it was served above"),
             Asker::Transfer | Asker::Workflow { .. } => {
                 // The asker's kernel has checked this, but may run an earlier version.
                 if matches!(asker, Asker::Transfer | Asker::Workflow { aim: Aim::Move, .. }) {

@@ -21,7 +21,6 @@ use crate::crank::Crank;
 use crate::crank::conflicts;
 use crate::crank::rehearsal::kind_of;
 use crate::crank::txn::amounts::HomeChange;
-use crate::crank::txn::events::is_publication;
 use crate::crank::txn::write_set::Beginning;
 use crate::crank::work::Work;
 use crate::crank::writer::{Writer, check_envelope};
@@ -493,11 +492,7 @@ impl Crank<'_> {
         }
         let found = match method {
             ESCROW => {
-                let apps = &self.state.apps;
-                let any = || {
-                    apps.any_with(to.actor_type).filter(|_| is_publication(call.envelope.argument))
-                };
-                let program = apps.with_escrow(to.actor_type).or_else(any).cloned();
+                let program = self.state.apps.with_escrow(to.actor_type).cloned();
                 let found = program.zip(self.state.apps.vat_of(to));
                 found
                     .map(|(it, vat)| (it, Role::Escrow, vat))
@@ -668,6 +663,9 @@ impl Crank<'_> {
         self.report_events();
         let scope = &mut self.work.scope;
         encode(&mut self.work.scratch, &scope.run.thread.path);
+        if let Some(stamp) = &scope.run.thread.events.stamp {
+            stamp.write(&mut self.work.scratch);
+        }
         write(&mut self.work.scratch);
         let bytes = &self.work.scratch[..];
         self.fuel += match scope.run.is_repeat {

@@ -360,7 +360,10 @@ impl Crank<'_> {
             Setback::Diverged | Setback::PartFailed(_) => record.takes_locks = true,
             Setback::UnlockedRefusal(locking) => record.locking = record.locking.max(locking),
             Setback::AtBranch => lessons.avoids_branches = true,
-            Setback::Destroys(names) => root.redirected = root.redirected | names,
+            Setback::Destroys(stamp) => {
+                lessons.calls_in_turn = true;
+                root.stamp.get_or_insert_with(|| stamp.clone()).cover(*stamp);
+            }
             Setback::Rewrites(names) => root.rewrites = root.rewrites | names,
             Setback::NotALeaf => lessons.calls_in_turn = true,
             Setback::YoungerAhead(lane) => {

@@ -101,7 +101,7 @@ impl Crank<'_> {
             (run.thread, run.cursor) = (pass.thread(), 1);
         }
         if let Some(root) = &record.root {
-            (run.thread.events.redirected, run.thread.rewrites) = (root.redirected, root.rewrites);
+            (run.thread.events.stamp, run.thread.rewrites) = (root.stamp.clone(), root.rewrites);
         }
         run.thread.refusals.locking = record.locking;
     }

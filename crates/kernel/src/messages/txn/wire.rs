@@ -489,7 +489,8 @@ mod tests {
     use crank_abi::{Failure, FailureKind};
 
     use super::*;
-    use crate::messages::names::{EventNames, Names};
+    use crate::api::name_set::Names;
+    use crate::messages::names::EventNames;
     use crate::messages::refusals::Refusals;
     use crate::messages::txn::{Dropped, Path, Returned};
 

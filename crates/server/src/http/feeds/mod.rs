@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use axum::extract::rejection::{PathRejection, QueryRejection};
 use axum::extract::{Path, Query, State};
-use axum::http::HeaderMap;
+use axum::http::{HeaderMap, StatusCode};
 use axum::response::Response;
 use bytes::Bytes;
 use crank_index::{Audience, Cursor, Place};
@@ -68,6 +68,10 @@ struct Listener {
     /// How far it has read, and how far the client knows that it has.
     cursor: Cursor,
     told: Option<Cursor>,
+    /// A predecessor's events may then come after its successor's.
+    has_met_stamp: bool,
+    /// The actor that has the name now has refused the client.
+    is_refused: bool,
     out: mpsc::Sender<Bytes>,
     last_sent: Instant,
     _places: Places,
@@ -162,6 +166,8 @@ async fn open(
             topic,
             cursor,
             told: given,
+            has_met_stamp: false,
+            is_refused: false,
             out,
             last_sent,
             _places: places,
@@ -169,13 +175,22 @@ async fn open(
         if !retractions.is_empty() {
             listener.send(retractions).await;
         }
-        listener.pass_on(first.into_frames(), reader.cursor()).await?;
-        listener.mark_progress().await;
-        match &listener.feed {
-            _ if !follows => listener.read_to(reader, &ends).await,
-            Feed::Own(actor, _) => listener.follow(actor.clone(), reader).await,
-            Feed::Wide(_) => listener.follow_alone(reader).await,
+        let ending = async {
+            listener.pass_on(first.into_frames(), reader.cursor()).await?;
+            listener.mark_progress().await;
+            match &listener.feed {
+                _ if !follows => listener.read_to(reader, &ends).await,
+                Feed::Own(actor, _) => listener.follow(actor.clone(), reader).await,
+                Feed::Wide(_) => listener.follow_alone(reader).await,
+            }
+        };
+        let ending = ending.await;
+        if listener.has_met_stamp
+            && ending.as_ref().is_err_and(|it| it.status() == StatusCode::FORBIDDEN)
+        {
+            listener.finish_predecessors().await?;
         }
+        ending
     }))
 }
 
@@ -186,6 +201,23 @@ impl Listener {
             self.pass_on(reader.next().await?.into_frames(), reader.cursor()).await?;
         }
         self.mark_progress().await;
+        Ok(())
+    }
+
+    /// Precedes a successor's refusal. The transaction that has destroyed its predecessor may have published that one's events later.
+    async fn finish_predecessors(&mut self) -> Result<(), ApiError> {
+        let Feed::Own(actor, _) = &self.feed else { return Ok(()) };
+        self.cursor =
+            self.told.filter(|it| it.place() > self.cursor.place()).unwrap_or(self.cursor);
+        self.is_refused = true;
+        let ends = frontier::ends(&self.api, Some(self.pass.principal())).await?;
+        let mut reader =
+            Reader::new(Arc::clone(&self.api), Audience::of([actor]), Some(self.cursor))
+                .charged_to(self.outbox.clone());
+        while !reader.has_passed(&ends) {
+            reader.require_progress()?;
+            self.pass_on(reader.next().await?.into_frames(), reader.cursor()).await?;
+        }
         Ok(())
     }
 
@@ -292,7 +324,10 @@ impl Listener {
         Ok(())
     }
 
-    async fn is_shown(&mut self, Frame { cursor, event, .. }: &Frame) -> Result<bool, ApiError> {
+    async fn is_shown(
+        &mut self,
+        Frame { cursor, event, stamp, .. }: &Frame,
+    ) -> Result<bool, ApiError> {
         let (place, subject) = (cursor.place(), crank_kernel::Event::subject(&event.topic));
         let is_wanted = place > self.cursor.place()
             && !event.is_end()
@@ -301,13 +336,21 @@ impl Listener {
             Feed::Wide(feed) => Ok(is_wanted && feed.holds(&self.api, event).await?),
             Feed::Own(actor, _) if !event.feeds().contains(actor) => Ok(false),
             Feed::Own(actor, readership) => {
+                self.has_met_stamp |= stamp.is_some_and(|it| it.may_destroy(actor.address()));
                 if event.is_end() {
                     readership.forget_verdicts();
                 }
                 if !is_wanted || !self.pass.hears(actor, subject) {
                     return Ok(false);
                 }
-                readership.verdict(&self.api, &self.pass, (actor, place)).await?.admits_to_feed()
+                let verdict = readership
+                    .verdict_in_feed(&self.api, &self.pass, (actor, place), *stamp)
+                    .await?;
+                if self.is_refused {
+                    verdict.admits_to_predecessor()
+                } else {
+                    verdict.admits_to_feed()
+                }
             }
         }
     }

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crank_index::{Audience, Cursor, Entry, Forked, Merge, Page, Place, Unanswered, rfc3339};
-use crank_kernel::{BatchIndex, Code, DeliveryId, Event, KernelId, Problem};
+use crank_kernel::{BatchIndex, Code, DeliveryId, Event, EventStamp, KernelId, Problem};
 use crank_node::NodeId;
 use crank_node::excerpt::decode_event;
 use futures_util::future::{OptionFuture, join_all};
@@ -42,6 +42,7 @@ pub struct Round {
 pub struct Frame {
     pub cursor: Cursor,
     pub event: Event,
+    pub stamp: Option<EventStamp>,
     pub text: Vec<u8>,
 }
 
@@ -391,6 +392,6 @@ impl Frame {
             frame::name_recipients(&mut text, &event.recipients);
         }
         frame::finish(&mut text, &event);
-        Ok(Self { cursor, event, text })
+        Ok(Self { cursor, event, stamp: EventStamp::split(record).0, text })
     }
 }

@@ -54,6 +54,23 @@ export class Fan {
     ctx.emitTo(Locker, [locker], "letter", null);
   }
 
+  @method number([lockers, number]: [string[], number]): void {
+    ctx.emitTo(Locker, lockers, "letter", number);
+  }
+
+  /** Passes two lockers to Bob, and has letters written to both at each stage. */
+  @method async handOver([writer, first, second]: [string, string, string]): Promise<void> {
+    const write = (lockers: string[], number: number) => ctx.actor(Fan, writer).number([lockers, number]);
+    await write([first, second], 1);
+    await write([second], 2);
+    await ctx.actor(Locker, first).leave();
+    await write([second, first], 3);
+    await ctx.actor(Locker, first).take("bob");
+    await ctx.actor(Locker, second).leave();
+    await ctx.actor(Locker, second).take("bob");
+    await write([first, second], 4);
+  }
+
   @method cheer(): void {
     ctx.emit("cheered", null);
   }
