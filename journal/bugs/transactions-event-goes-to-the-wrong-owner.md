@@ -12,7 +12,7 @@ A transaction had another kernel's actor address an event to an inbox, and then 
 
 A predecessor's event may thus stand after its successor's. So a stream that has met a stamp sends the predecessor's remaining events before it ends with the successor's 403. A redo compares events without their stamps.
 
-**What is left.** If the earlier owner connects with a cursor between the end and such a late event, it gets 403 as for any cursor after its end. An earlier cursor gives it the event, and nobody else reads that. [Clocks that differ](next-owner-reads-earlier-events.md) still confuse separate requests.
+**What is left.** If the earlier owner connects with a cursor between the end and such a late event, it gets 403 as for any cursor after its end. An earlier cursor gives it the event, and no later owner reads that. `an_owner_resumes_between_its_end_and_an_event_that_was_published_later` is expected to fail. [Clocks that differ](next-owner-reads-earlier-events.md) still confuse separate requests.
 
 **Cost.** Such a transaction makes two attempts, and so does a few in a hundred of those that destroy one actor and address another on different kernels. It makes another if a destroyed actor's clock is behind the root's. A reader makes a few more look-ups for each stamped event. A part that has addressed an event sends a few more bytes.
 

@@ -253,6 +253,28 @@ fn each_recipient_that_a_transaction_destroys_has_the_events_of_its_time_in_orde
     }
 }
 
+/// This is expected to fail. See `journal/bugs/transactions-event-goes-to-the-wrong-owner.md`.
+#[test]
+#[should_panic(expected = "the earlier owner is refused")]
+fn an_owner_resumes_between_its_end_and_an_event_that_was_published_later() {
+    let cluster = start_diaries(2);
+    let [ada, bob] = ["ada", "bob"]
+        .map(|it| Token::new(&cluster, &format!("--principal {it} --scope locker/*/*")));
+    let [root, writer, first, second] =
+        [(0, "fan", "r"), (1, "fan", "w"), (0, "locker", "x"), (0, "locker", "y")]
+            .map(|(kernel, actor_type, stem)| cluster.id_on(kernel, actor_type, stem).unwrap());
+    cluster.send(&Request::call("locker", &first, "take").args(&"ada").unwrap()).unwrap();
+    cluster
+        .send(&Request::call("fan", &root, "handOver").args(&(writer, &first, second)).unwrap())
+        .unwrap();
+    let path = format!("/v1/feeds/locker/{first}?follow=false");
+    let taken = &frames(&bob.get(&cluster, 1, &path).body)[0];
+    assert_eq!(taken["topic"], "taken");
+    let resumed =
+        ada.get(&cluster, 1, &format!("{path}&after={}", taken["cursor"].as_str().unwrap()));
+    assert_ne!(resumed.status, 403, "the earlier owner is refused");
+}
+
 /// This is expected to fail. See `journal/bugs/next-owner-reads-earlier-events.md`.
 #[test]
 #[should_panic(expected = "the next owner has read the letter")]
