@@ -120,6 +120,16 @@ impl Gateway {
         Ok(chosen.join_all().await.into_iter().collect())
     }
 
+    /// The same for routes that no node relays: each at its advertised address, whether that answers now or not.
+    pub async fn own_addresses(&self, nodes: &[Node]) -> Result<BTreeMap<u64, Endpoint>, Error> {
+        let current = self.current(self.timeout).await?;
+        let endpoint = |Node { id, url, .. }: &Node| {
+            let own = url.as_ref().map_or(Ok(current.clone()), |url| current.sibling(url));
+            Ok((*id, own.map_err(Problem::from)?.for_node(*id)))
+        };
+        nodes.iter().map(endpoint).collect()
+    }
+
     async fn exchange<T: DeserializeOwned>(
         &self,
         method: &Method,

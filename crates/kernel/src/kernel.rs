@@ -159,9 +159,9 @@ impl Kernel {
         self.state.unanswered_calls()
     }
 
-    /// The requests that have a task here, wherever they were admitted.
-    pub fn requests_of_tasks(&self) -> std::collections::BTreeSet<crate::RequestTag> {
-        self.state.tasks.values().map(|it| it.origin.account.tag()).collect()
+    /// For each task here, the request that has caused it, wherever that was admitted, and its actor and method.
+    pub fn causes_of_tasks(&self) -> Result<Vec<crate::CausedTask>, Fault> {
+        self.state.causes_of_tasks()
     }
 
     /// The requests that it has admitted and that have not ended, oldest first.

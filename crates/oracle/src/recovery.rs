@@ -107,8 +107,9 @@ fn violation(rule: &'static str, detail: String) -> Violation {
 }
 
 fn check_is_empty(report: &Report, passes: usize) -> Result<(), Violation> {
-    let Report { changed, differing, in_doubt, lost, commands, .. } = report;
-    match changed.len() + differing.len() + in_doubt.len() + lost.len() + commands.len() {
+    let Report { changed, differing, in_doubt, tasks_in_doubt, lost, commands, .. } = report;
+    let doubts = in_doubt.len() + tasks_in_doubt.len();
+    match changed.len() + differing.len() + doubts + lost.len() + commands.len() {
         // Changes of an amount run side by side, until a pass has shown that its funds are short.
         0 if passes <= 2 => Ok(()),
         0 => Err(violation(

@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 
 use bytes::Bytes;
 use crank_kernel::{
-    Batch, BatchIndex, Command, Era, EventLog, Hash, Input, Kernel, KernelId, LogEntries, Mark,
-    Moment, Notice, RecoveryInput, RequestId, RequestTag, SeenCall, Time, Version,
+    Batch, BatchIndex, CausedTask, Command, Era, EventLog, Hash, Input, Kernel, KernelId,
+    LogEntries, Mark, Moment, Notice, RecoveryInput, RequestId, RequestTag, SeenCall, Time,
+    Version,
 };
 
 use crate::footprints::Observed;
@@ -29,8 +30,8 @@ pub struct FirstRun {
     pub is_whole: bool,
     /// The requests that have not ended after the last of them.
     pub open: Vec<RequestId>,
-    /// Those that have a task on it then, wherever they were admitted.
-    pub visitors: BTreeSet<RequestTag>,
+    /// Its tasks then.
+    pub tasks: Vec<CausedTask>,
     /// The modules that it has then, and the numbers that it has given out.
     pub versions: Vec<Version>,
     pub last_numbers: [u64; 2],
@@ -162,7 +163,7 @@ impl FirstRun {
             hash,
             is_whole,
             open,
-            visitors: kernel.requests_of_tasks(),
+            tasks: kernel.causes_of_tasks().map_err(|it| Error::Fault(id, end.batch, it))?,
             versions,
             last_numbers,
             heard_by_floor: survivors.heard_by_floor(id).to_vec(),

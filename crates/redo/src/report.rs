@@ -4,8 +4,8 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crank_abi::HttpRequest;
 use crank_kernel::{
-    ActorId, BatchIndex, Command, Fetch, FetchKey, Hash, KernelId, Key, Notice, Outcome, Request,
-    RequestId, RequestParts, RequestTag, SeenCall, Time,
+    ActorId, BatchIndex, CausedTask, Command, Fetch, FetchKey, Hash, KernelId, Key, Notice,
+    Outcome, Request, RequestId, RequestParts, RequestTag, SeenCall, Time,
 };
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -44,6 +44,8 @@ pub struct Report {
     /// The requests that were admitted in batches that survive, and may have been answered in ones that are lost. Each has the
     /// answer that it has now.
     pub in_doubt: Vec<Changed>,
+    /// The tasks that lost batches may have run further, and whose requests had been answered: messages and timers began them.
+    pub tasks_in_doubt: Vec<CausedTask>,
     /// The requests that only lost batches admitted, as far as other kernels saw them.
     pub lost: Vec<LostRequest>,
     /// The calls to the outside that were made beyond the cut, and that the new history does not make.
@@ -185,6 +187,7 @@ impl Report {
         differing.extend(differing_from_before((survivors, cut), others, &mut seen));
         let mut lost = Vec::from_iter(lost.iter().filter_map(|tag| seen.remove(tag)));
         lost.sort_by_key(|it| it.time);
+        let in_doubt = in_doubt((survivors, cut), script, pass);
         Ok(Self {
             hash: Hash::default(),
             kernels: kernels.collect(),
@@ -192,7 +195,8 @@ impl Report {
             added: script.added.len(),
             changed,
             differing,
-            in_doubt: in_doubt((survivors, cut), script, pass),
+            tasks_in_doubt: tasks_in_doubt(cut, &in_doubt),
+            in_doubt,
             lost,
             calls: calls.filter_map(OutsideCall::of).collect(),
             unanswered: unanswered.filter_map(OutsideCall::of).collect(),
@@ -321,9 +325,7 @@ fn in_doubt(
 ) -> Vec<Changed> {
     let scripted: BTreeMap<_, _> =
         script.requests().filter(|it| it.first.is_none()).map(|it| (it.id, it)).collect();
-    let lossy = cut.runs().iter().filter(|run| cut.may_have_lost(run.id));
-    let visitors =
-        FxHashSet::from_iter(lossy.flat_map(|run| &run.visitors).map(|it| it.digest_start()));
+    let visitors = FxHashSet::from_iter(tasks_at_losses(cut).map(|it| it.request.digest_start()));
     let of_kernel = |run: &FirstRun| {
         let mut finder = Finder::new(survivors, run);
         let is_touched =
@@ -345,6 +347,20 @@ fn in_doubt(
         ))
     };
     cut.runs().par_iter().flat_map_iter(of_kernel).collect()
+}
+
+/// Those that a kernel has at its last batch, if it may have lost later ones.
+fn tasks_at_losses(cut: &Cut) -> impl Iterator<Item = &CausedTask> {
+    cut.runs().iter().filter(|run| cut.may_have_lost(run.id)).flat_map(|run| &run.tasks)
+}
+
+/// Those of them that no listed request stands for.
+fn tasks_in_doubt(cut: &Cut, listed: &[Changed]) -> Vec<CausedTask> {
+    let listed = FxHashSet::from_iter(listed.iter().map(|it| it.request.key.start()));
+    let others = tasks_at_losses(cut).filter(|it| !listed.contains(&it.request.digest_start()));
+    let mut tasks = Vec::from_iter(others.cloned());
+    tasks.sort_unstable();
+    tasks
 }
 
 /// The requests that do not survive, for which something ran beyond the cut and nothing has run again.

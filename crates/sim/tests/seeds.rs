@@ -123,9 +123,12 @@ fn a_loss_that_no_disk_of_its_group_shows_keeps_the_kernel_shut() {
 #[test]
 fn a_recovery_leaves_whole_books_and_keeps_or_lists_every_answer() {
     let simulator = Simulator { forced: [Fault::MajorityWipe].into(), ..SIMULATOR.clone() };
-    let probes =
-        ["requests_redone", "answers_changed", "recovered_books_judged", "judged_after_recovery"];
+    let probes = ["requests_redone", "recovered_books_judged", "judged_after_recovery"];
     assert_pass_and_reach(&simulator, 0..100, &probes);
+    // A trade's answer changes in fewer than one seed of a hundred, and a saga's in about six.
+    let sagas = Simulator::new(sagas::app(Optimize::None), sagas::workloads);
+    let sagas = Simulator { forced: simulator.forced, ..sagas };
+    assert_pass_and_reach(&sagas, 0..100, &["answers_changed"]);
 }
 
 #[test]

@@ -99,7 +99,7 @@ impl<'a> Members<'a> {
         let mut cluster = survey(remote, runtime)?;
         cluster.nodes.retain(|node| !dead.contains(&NodeId(node.id)));
         cluster.nodes.iter_mut().for_each(|node| node.up = true);
-        let endpoints = runtime.block_on(remote.nodes(&cluster))?;
+        let endpoints = runtime.block_on(remote.gateway()?.own_addresses(&cluster.nodes))?;
         let endpoints = BTreeMap::from_iter(endpoints.into_iter().map(|(id, it)| (NodeId(id), it)));
         let state = async |endpoint: &Endpoint| {
             let answer = timeout(

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::time::{Duration, UNIX_EPOCH};
 
 use crank_audit::{Json, Recovery, SnapshotCut};
-use crank_kernel::{Hash, Outcome, Request, RequestTag, SeenCall, Time};
+use crank_kernel::{CausedTask, Hash, Outcome, Request, RequestTag, SeenCall, Time};
 use crank_redo::{
     Changed, Difference, Differing, DroppedCommand, KernelEnd, LostRequest, OutsideCall,
 };
@@ -54,7 +54,9 @@ impl Proposal {
         let differing = lines.list(heading, &report.differing, differing);
         let heading =
             "These were admitted, and may have had another answer from batches that are lost:";
-        let in_doubt = lines.list(heading, &report.in_doubt, in_doubt);
+        let mut in_doubt = lines.list(heading, &report.in_doubt, in_doubt);
+        let heading = "These tasks may have ended otherwise in batches that are lost:";
+        in_doubt.extend(lines.list(heading, &report.tasks_in_doubt, task));
         let heading = "These are lost, since the batches before them are:";
         let mut lost = lines.list(heading, recovery.stranded(), stranded);
         let heading = "These are lost, and other kernels have seen this much of them:";
@@ -179,6 +181,14 @@ fn in_doubt(Changed { request, call, after, .. }: &Changed) -> (String, Value) {
             (json!(actor.to_string()), json!(method), json!(key.to_string()));
     }
     (format!("{line} is now {after}"), json)
+}
+
+fn task(CausedTask { request, handler: (actor, method) }: &CausedTask) -> (String, Value) {
+    let request = part_of_id(*request);
+    (
+        format!("{actor} {method}, for {request}"),
+        json!({"request": request, "actor": actor.to_string(), "method": method, "key": null, "after": null}),
+    )
 }
 
 fn stranded(request: &Request) -> (String, Value) {

@@ -281,7 +281,7 @@ fn a_revocation_is_confirmed_only_once_a_promotion_would_keep_it() {
 /// The round trip is long, so that the switch is still under way at the cut.
 #[test]
 fn a_revocation_waits_for_the_other_site_during_a_switch_too() {
-    let mut cluster = start_with_standbys(&["--secure", "--site-rtt-ms", "100"]);
+    let mut cluster = start_with_standbys(&["--secure"]);
     let order = |cluster: &Cluster, path, body: &str| {
         cluster.http(1, (Method::POST, path), &[], body.to_owned()).unwrap().status
     };

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, OnceLock};
 
-use crank_client::{Client, Config};
+use crank_client::{Client, Config, Gateway};
 use serde_json::{Value, json};
 
 use crate::PATIENCE;
@@ -34,4 +34,22 @@ async fn a_list_that_lacks_kernels_is_asked_for_in_another_site() {
     let page = |silent: &[u32]| json!({"tasks": [], "next": null, "silent_kernels": silent});
     let client = connect("/v1/tasks", [page(&[0, 1]), page(&[1])]).await;
     assert_eq!(client.tasks(None, 10).await.unwrap().silent_kernels, [1]);
+}
+
+#[tokio::test]
+async fn a_node_that_misses_a_probe_is_relayed_to_only_where_a_relay_will_do() {
+    let relay = serve("a", |path| (path == "/v1/who").then(|| json!("relay")));
+    let slow = serve("a", |path| {
+        while path != "/v1/who" {
+            std::thread::park();
+        }
+        Some(json!("own"))
+    });
+    let nodes = [serde_json::from_value(json!({"id": 2, "url": slow, "up": true})).unwrap()];
+    let gateway = Gateway::new(&Config::new(&relay).unwrap().timeout(PATIENCE));
+    let (any, own) = (gateway.nodes(&nodes).await, gateway.own_addresses(&nodes).await);
+    for (endpoints, expected) in [(any, "relay"), (own, "own")] {
+        let answer = endpoints.unwrap()[&2].get("/v1/who").await.unwrap();
+        assert_eq!(answer.json::<String>().unwrap(), expected);
+    }
 }

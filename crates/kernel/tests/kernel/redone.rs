@@ -224,6 +224,28 @@ fn a_request_that_lost_batches_may_have_answered_is_listed() {
     lose_from_here(&mut cluster, &names);
     let report = Logs::losing(&cluster, survive).recover().1;
     assert!(report.in_doubt.iter().map(|it| it.request).eq([first.request]), "{report:?}");
+    assert_eq!(report.tasks_in_doubt, []);
+}
+
+#[test]
+fn a_task_that_a_message_or_a_timer_has_begun_is_listed_if_lost_batches_may_have_ended_it() {
+    for way in 0..3 {
+        let (mut cluster, names) = puppets();
+        let script = vec![Sleep(1000), Random];
+        match way {
+            2 => cluster.tell(&names[0], &[After(10, script)]),
+            sender => cluster.tell(&names[sender], &[Send(names[0].clone(), script)]),
+        };
+        cluster.drain();
+        cluster.pass_time(20);
+        cluster.drain();
+        let survive = cluster.members[0].log.len();
+        cluster.pass_time(2000);
+        lose_from_here(&mut cluster, &names);
+        let report = Logs::losing(&cluster, survive).recover().1;
+        let listed = Vec::from_iter(report.tasks_in_doubt.iter().map(|it| &it.handler.0.id));
+        assert_eq!(listed, [&names[0]], "way {way}: {report:?}");
+    }
 }
 
 /// Its first time lies before its deadline, so it must not go by that once the deadline has passed.

@@ -227,8 +227,9 @@ fn a_reader_does_not_wait_for_a_burst_of_lists_of_tasks() {
         assert!(matches!(saved, Reply::Saved(..)), "{saved:?}");
     }
     group.replies.clear();
-    let (principal, from) = (Some("greedy".into()), Default::default());
-    let list = Query::Tasks(crank_kernel::TaskFilter { principal, from, most: 1 });
+    // Each of them looks at every task.
+    let all = crank_kernel::TaskFilter { principal: None, from: Default::default(), most: 1000 };
+    let list = Query::Tasks(all);
     for _ in 0..BURST {
         group.ask(NODES[0], Operation::Read(list.clone(), Freshness::Linearizable));
     }
