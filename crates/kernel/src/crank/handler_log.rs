@@ -14,6 +14,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 use crate::apps::Program;
 use crate::collections::encoding::{append, decode};
 use crate::crank::steps::{hash_of, hash_of_reply};
+use crate::crank::txn::transfer::TOO_LATE;
 use crate::crank::writer::Writer;
 use crate::crank::{Crank, adapter};
 use crate::guest::wire::read_ask;
@@ -266,6 +267,7 @@ impl Logging<'_, '_, '_> {
             Some(Progress::PartyShort(party, asset)) => (Some((party, asset, true)), None),
             Some(Progress::PartyOverflow(party, asset)) => (Some((party, asset, false)), None),
             Some(Progress::Late(party)) => (None, Some(party)),
+            Some(Progress::Objection(TOO_LATE)) => (None, Some(own)),
             _ => (None, None),
         };
         let is_made = refusal.is_none() && late.is_none();
@@ -317,7 +319,8 @@ impl Logging<'_, '_, '_> {
             let recalled = turns.recalled(self.name.wrapping_add(count));
             let Some(recalled) = recalled.filter(|_| answer.len() == start) else { return };
             let progress = match (recalled, matches!(ask, EscrowAsk::Transfer(..)), amount < 0) {
-                (Recalled::Late(party), ..) => Progress::Late(party.address()),
+                (Recalled::Late(party), true, _) => Progress::Late(party.address()),
+                (Recalled::Late(_), false, _) => Progress::Objection(TOO_LATE),
                 (Recalled::Refusal, true, true) => Progress::PartyShort(party, asset),
                 (Recalled::Refusal, true, false) => Progress::PartyOverflow(party, asset),
                 (Recalled::Refusal, false, true) => Progress::Short(asset),

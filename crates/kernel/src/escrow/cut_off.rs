@@ -1,6 +1,7 @@
 //! The rule for a change whose deadline has come: **it is paid if the funds covered it and all older places then, and still do.**
 //!
 //! How things stood then is the present less the [history](super::history) since. So it does not matter when anybody was woken.
+//! If that history does not reach back to the deadline, the change is neither paid nor called short: it is late.
 
 use super::history::{Gains, History};
 use super::line::{Birth, Line, Turn};
@@ -75,8 +76,10 @@ impl<'a, S: Store> CutOff<'a, S> {
         rests_on_late.then_some(Shortage::BehindRecall(self.free))
     }
 
-    /// When the claim of a place has ended whose transaction has done so at this time. If it was short at its deadline, that was then.
+    /// When the claim of a place has ended whose transaction has done so at this time. If it was short at its deadline, or has not been
+    /// made, that was then.
     pub fn end_of_claim(&mut self, birth: Birth, need: u64, ended_ms: u64) -> u64 {
+        let ended_ms = self.history().latest_commit(birth).map_or(ended_ms, |it| it.min(ended_ms));
         let deadline = self.history().last_deadline(birth).filter(|it| *it < ended_ms);
         let Some(deadline_ms) = deadline else { return ended_ms };
         let (claim, committed) = (Claim { birth, need, deadline_ms }, self.committed());

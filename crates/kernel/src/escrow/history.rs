@@ -17,6 +17,10 @@ pub(crate) enum Table {
     Totals,
     /// By period and place: what it needed.
     Departures,
+    /// Its only row is the time of the latest credit, or that at which the line began.
+    LastCredit,
+    /// By place whose change has been let through: until when that may commit, if that is after its deadline.
+    Granted,
 }
 
 pub(crate) type Key = [u64; 4];
@@ -24,6 +28,10 @@ pub(crate) type Key = [u64; 4];
 /// The second word of a key in [`Table::Totals`].
 const FUNDS: u64 = 0;
 const DEPARTED: u64 = 1;
+
+/// The row of a deadline: whether its period has every credit since.
+const COMPLETE: i128 = 0;
+const INCOMPLETE: i128 = 1;
 
 /// What a line has gained since some deadline.
 #[derive(Default)]
@@ -46,7 +54,39 @@ impl<'a, S: Store> History<'a, S> {
     }
 
     pub fn add_deadline(&mut self, birth: Birth, deadline_ms: u64) {
-        self.set_deadline(birth, deadline_ms, Some(0));
+        let row = if self.reaches(deadline_ms) { COMPLETE } else { INCOMPLETE };
+        self.set_deadline(birth, deadline_ms, Some(row));
+    }
+
+    pub fn has_deadline(&self, birth: Birth, deadline_ms: u64) -> bool {
+        self.deadlines_of(birth).any(|it| it == deadline_ms)
+    }
+
+    /// Whether [`Self::gains_since`] misses no credit: the line has heard of this deadline in time, or nothing has come since.
+    pub fn reaches(&self, deadline_ms: u64) -> bool {
+        let rows = self.store.history(self.asset, Table::Deadlines, [!deadline_ms, 0, 0, 0]);
+        let mut same = rows.take_while(|it| it.0[0] == !deadline_ms).take(STEP_ROWS_MAX);
+        self.last_credit_ms() < deadline_ms
+            || same.any(|it| it.1 == COMPLETE)
+            || self.lacks_deadlines()
+    }
+
+    /// Follows the beginning or the end of the line. Any credit may have come just before it began.
+    pub fn note_line(&mut self, exists: bool) {
+        let row = exists.then(|| self.store.now_ms().into());
+        self.store.set_history(self.asset, Table::LastCredit, Key::default(), row);
+    }
+
+    /// Notes that the change of a place has been let through, and may commit until this time.
+    pub fn note_grant(&mut self, birth: Birth, until_ms: u64) {
+        if self.latest_commit(birth).is_some_and(|it| it < until_ms) {
+            self.store.set_history(self.asset, Table::Granted, key_of(birth), Some(until_ms.into()));
+        }
+    }
+
+    /// After this time a place's change has not been made. Nothing is known of a place of format 7.
+    pub fn latest_commit(&self, birth: Birth) -> Option<u64> {
+        Some(self.last_deadline(birth)?.max(self.get(Table::Granted, key_of(birth)) as u64))
     }
 
     /// A place of format 7 has none.
@@ -62,7 +102,11 @@ impl<'a, S: Store> History<'a, S> {
 
     /// Notes a credit or a debit of the running step.
     pub fn note_funds(&mut self, change: i64) {
-        if let Some(period) = self.period_of(self.store.decided_ms()) {
+        let at_ms = self.store.decided_ms();
+        if change > 0 && at_ms > self.last_credit_ms() {
+            self.store.set_history(self.asset, Table::LastCredit, Key::default(), Some(at_ms.into()));
+        }
+        if let Some(period) = self.period_of(at_ms) {
             self.add(Table::Totals, [period, FUNDS, 0, 0], change.into());
         }
     }
@@ -111,6 +155,9 @@ impl<'a, S: Store> History<'a, S> {
         for deadline_ms in Vec::from_iter(self.deadlines_of(birth)) {
             self.set_deadline(birth, deadline_ms, None);
         }
+        if self.get(Table::Granted, key_of(birth)) != 0 {
+            self.store.set_history(self.asset, Table::Granted, key_of(birth), None);
+        }
     }
 
     /// Drops the periods before the earliest deadline.
@@ -124,6 +171,10 @@ impl<'a, S: Store> History<'a, S> {
                 return self.store.review_later(self.asset);
             }
         }
+    }
+
+    fn last_credit_ms(&self) -> u64 {
+        self.get(Table::LastCredit, Key::default()) as u64
     }
 
     fn period_of(&self, at_ms: u64) -> Option<u64> {
@@ -147,9 +198,17 @@ impl<'a, S: Store> History<'a, S> {
         self.store.set_history(self.asset, Table::Places, [at_ms, task, vat, ms], row);
     }
 
+    fn get(&self, table: Table, key: Key) -> i128 {
+        let row = self.store.history(self.asset, table, key).next();
+        row.filter(|it| it.0 == key).map_or(0, |it| it.1)
+    }
+
     fn add(&mut self, table: Table, key: Key, amount: i128) {
-        let before = self.store.history(self.asset, table, key).next().filter(|it| it.0 == key);
-        let sum = before.map_or(0, |it| it.1) + amount;
+        let sum = self.get(table, key) + amount;
         self.store.set_history(self.asset, table, key, Some(sum).filter(|it| *it != 0));
     }
+}
+
+fn key_of(Birth { at_ms, task, vat }: Birth) -> Key {
+    [at_ms, task, vat, 0]
 }

@@ -251,7 +251,11 @@ impl<'a, S: Store> Home<'a, S> {
     /// Follows any change to an asset's line.
     pub(super) fn review_line(&mut self, asset: &str) {
         let mut account = self.account(asset);
-        account.set_has_line(!Line::new(self.store, asset).is_empty());
+        let has_line = !Line::new(self.store, asset).is_empty();
+        if has_line != account.has_line() {
+            History::new(self.store, asset).note_line(has_line);
+        }
+        account.set_has_line(has_line);
         self.save(asset, &mut account, 0);
     }
 
@@ -278,14 +282,14 @@ impl<'a, S: Store> Home<'a, S> {
     }
 
     #[inline(never)]
-    fn wake_line(&mut self, asset: &str, account: &mut Account, gain: i64) {
+    fn wake_line(&mut self, asset: &str, account: &Account, gain: i64) {
         if gain != 0 {
             History::new(self.store, asset).note_funds(gain);
         }
         let free = self.free(account);
         let mut line = Line::new(self.store, asset);
-        if account.has_all_rights() && line.settle_doubts(free) {
-            account.set_has_line(!line.is_empty());
+        if account.has_all_rights() {
+            line.settle_doubts(free);
         }
         line.wake(free);
     }

@@ -28,7 +28,7 @@ pub(crate) struct Birth {
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Turn {
     Asleep,
-    /// There was enough for it, so it was woken. Younger changes must leave it that much.
+    /// There was enough for it, so it was woken. Younger changes must leave it that much. One that needs nothing only keeps the history.
     Due,
     /// Branches have rights, so nobody knows yet whether it lacks this asset. It keeps nothing from others.
     Unsure,
@@ -77,7 +77,7 @@ impl<'a, S: Store> Line<'a, S> {
     /// The places that `allows` goes by: the older ones that are due, and the first that is asleep if that is older.
     pub fn places_before(&self, birth: Birth) -> Vec<Birth> {
         let due = self.store.places(self.asset, Turn::Due, Birth::default());
-        let due = due.take_while(|it| it.0 < birth);
+        let due = due.take_while(|it| it.0 < birth).filter(|it| it.1 > 0);
         due.chain(self.first(Turn::Asleep).filter(|it| it.0 < birth)).map(|it| it.0).collect()
     }
 
@@ -104,15 +104,13 @@ impl<'a, S: Store> Line<'a, S> {
         }
     }
 
-    /// Now that all rights are here, reserves for the places that were unsure and do lack the asset, and drops the others.
-    /// Says whether there were any.
-    pub fn settle_doubts(&mut self, free: i64) -> bool {
+    /// Now that all rights are here, reserves for the places that were unsure and do lack the asset, and leaves the others no claim.
+    pub fn settle_doubts(&mut self, free: i64) {
         let unsure = Vec::from_iter(self.store.places(self.asset, Turn::Unsure, Birth::default()));
         for &(birth, need) in &unsure {
             let lacks = !self.allows(birth, need, free);
-            self.set(birth, need, lacks.then_some(Turn::Due));
+            self.set(birth, if lacks { need } else { 0 }, Some(Turn::Due));
         }
-        !unsure.is_empty()
     }
 
     /// Wakes the oldest changes, for as long as what is free suffices.

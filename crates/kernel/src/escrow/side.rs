@@ -49,7 +49,7 @@ impl<'a, 'n, S: Store> Side<'a, 'n, S> {
         let birth = self.birth?;
         self.debits().find_map(|(asset, need)| {
             self.store.account(asset).has_line().then_some(())?;
-            let looks_back = looks_back && Line::new(self.store, asset).has_place(birth);
+            let looks_back = looks_back && self.knows_funds(asset, deadline_ms) == Some(true);
             if looks_back && self.store.funded_ms(asset, birth) >= Some(deadline_ms) {
                 self.store.note_refusal(asset);
                 return Some((asset, Shortage::Certain));
@@ -64,6 +64,30 @@ impl<'a, 'n, S: Store> Side<'a, 'n, S> {
         })
     }
 
+    /// Whether the home has all that it needs, and cannot show that this was there by the deadline. Unless it `needs_places`,
+    /// the present counts for an asset where it has none.
+    pub fn is_late(&mut self, deadline_ms: u64, needs_places: bool) -> bool {
+        self.debits().any(|(asset, _)| !self.knows_funds(asset, deadline_ms).unwrap_or(!needs_places))
+            && self.changes.iter().all(|it| self.home().lack(*it).is_none())
+    }
+
+    /// Whether it has a place for an asset, from which the home knows of this deadline.
+    pub fn is_expected(&mut self, asset: &str, deadline_ms: u64) -> bool {
+        let Some(birth) = self.birth.filter(|_| self.has_place(asset)) else { return false };
+        let history = History::new(self.store, asset);
+        history.has_deadline(birth, deadline_ms) || history.last_deadline(birth).is_none()
+    }
+
+    /// Follows the home's consent to its changes, which may commit until this time.
+    pub fn note_grant(&mut self, until_ms: u64) {
+        let Some(birth) = self.birth else { return };
+        for (asset, _) in self.debits() {
+            if self.store.account(asset).has_line() {
+                History::new(self.store, asset).note_grant(birth, until_ms);
+            }
+        }
+    }
+
     /// Has it wait until the home has more of an asset than this, or all rights.
     pub fn await_rights(&mut self, asset: &'n str, free: i64) -> Decision<'n> {
         self.home().probe((asset, -free.saturating_add(1)), 0)
@@ -74,16 +98,9 @@ impl<'a, 'n, S: Store> Side<'a, 'n, S> {
         self.birth.map(|it| Line::new(self.store, asset).places_before(it)).unwrap_or_default()
     }
 
-    /// Takes a place for each asset that it lacks, and says whether there is any. Rights that branches have are recalled.
-    /// A root of format 7 names no deadline.
+    /// Claims each asset that it lacks, and says whether there is any. A root of format 7 names no deadline.
     pub fn join_lines(&mut self, deadline_ms: Option<u64>) -> bool {
-        let Some(birth) = self.birth else { return false };
-        let has_place = |store: &mut S, asset| Line::new(store, asset).has_place(birth);
-        // The history knows of places of format 7 by the oldest, so each stays one.
-        let dated = Vec::from_iter(self.debits().filter(|&(asset, _)| {
-            History::new(self.store, asset).last_deadline(birth).is_some()
-                || !has_place(self.store, asset)
-        }));
+        deadline_ms.inspect(|it| self.announce(*it));
         let (changes, is_behind) = (self.changes, self.is_behind_others());
         let lacks = |change: &&Change<'n>| self.home().probe(**change, 0) != Decision::Done;
         let short = is_behind.or_else(|| Some(changes.iter().find(lacks)?.0));
@@ -91,12 +108,33 @@ impl<'a, 'n, S: Store> Side<'a, 'n, S> {
             self.reserve_others(asset);
             self.join_line(asset);
         }
-        for (asset, _) in dated {
-            if let Some(deadline_ms) = deadline_ms.filter(|_| has_place(self.store, asset)) {
-                History::new(self.store, asset).add_deadline(birth, deadline_ms);
+        short.is_some()
+    }
+
+    /// Has the history of each asset that it needs kept from this deadline on, by a place that claims nothing.
+    /// Rights that branches have are recalled, since the home does not see their credits.
+    pub fn announce(&mut self, deadline_ms: u64) {
+        let Some(birth) = self.birth else { return };
+        for (asset, _) in self.debits() {
+            if self.has_place(asset) {
+                let mut history = History::new(self.store, asset);
+                // The history knows of places of format 7 by the oldest, so each stays one.
+                if history.last_deadline(birth).is_some() {
+                    history.add_deadline(birth, deadline_ms);
+                }
+                continue;
+            }
+            if !self.store.account(asset).has_line() {
+                History::new(self.store, asset).note_line(true);
+            }
+            History::new(self.store, asset).add_deadline(birth, deadline_ms);
+            Line::new(self.store, asset).set(birth, 0, Some(Turn::Due));
+            self.home().review_line(asset);
+            if self.home().free_for_line(asset).is_none() {
+                let free = self.home().free_here(asset);
+                self.await_rights(asset, free);
             }
         }
-        short.is_some()
     }
 
     /// Being short of one asset, takes a place for each other one that it lacks. It is as good as woken there, so
@@ -161,6 +199,16 @@ impl<'a, 'n, S: Store> Side<'a, 'n, S> {
         }
         Line::new(self.store, asset).set(birth, 0, next);
         self.home().review_line(asset);
+    }
+
+    fn has_place(&mut self, asset: &str) -> bool {
+        self.store.account(asset).has_line()
+            && self.birth.is_some_and(|it| Line::new(self.store, asset).has_place(it))
+    }
+
+    /// Whether the home can tell what it had of an asset at this deadline. Gives nothing if this side has no place there.
+    fn knows_funds(&mut self, asset: &str, deadline_ms: u64) -> Option<bool> {
+        self.has_place(asset).then(|| History::new(self.store, asset).reaches(deadline_ms))
     }
 
     /// What it needs of each asset.

@@ -320,6 +320,8 @@ pub(crate) enum Move {
     End(Time),
     /// It has ended at this time.
     Leave(Time),
+    /// It is about to wait for a recall, which may last beyond this deadline.
+    Announce(Time),
 }
 
 /// What a transaction waits behind when it can only let go: a vat that takes no messages, or code that its kernel lacks.
@@ -374,7 +376,7 @@ pub(crate) enum Setback {
     Crowded(VatId),
     /// It is to be decided at this vat's kernel.
     Moves(VatId),
-    /// It waits for funds.
+    /// It waits for funds or, if the deadline lacks nothing, only until the party knows of that deadline.
     Short(Vec<Need>, Box<Deadline>),
     /// It has passed a transfer's deadline.
     Late(Box<Deadline>),
@@ -511,7 +513,7 @@ impl fmt::Display for TxnMessage<'_> {
             Self::Awaited(_) => out.write_str("another waits for this one"),
             Self::Pressed(_) => out.write_str("an older one waits for this one"),
             Self::Blocked(_) => out.write_str("this one waits for another"),
-            Self::JoinLines(.., need) | Self::ChangePlaces(.., need, Move::Join(_)) => {
+            Self::JoinLines(.., need) | Self::ChangePlaces(.., need, Move::Join(_) | Move::Announce(_)) => {
                 write!(out, "wait for funds at {}", need.party)
             }
             Self::ResumeLine(party, _) => write!(out, "go on with a line at {party}"),

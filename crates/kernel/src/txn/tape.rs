@@ -48,6 +48,8 @@ pub(crate) enum Pin {
     Refused(Box<(Refusal, Vec<(String, i64)>)>),
     /// The same, where that [has taken no lock](crate::crank::txn::refusal_order).
     RefusedWithoutLock(Box<(Refusal, Vec<(String, i64)>)>),
+    /// A home could not show that a change's funds were there by its deadline.
+    Late,
 }
 
 impl Tape {

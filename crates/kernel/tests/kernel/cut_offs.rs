@@ -162,3 +162,210 @@ fn timely_funds_pay_whatever_comes_and_goes_after_the_deadline() {
         both.into_iter().for_each(|it| assert_ends(&mut cluster, it, MADE));
     }
 }
+
+const LATE: &str = "cannot tell whether the funds were there";
+
+#[track_caller]
+fn assert_is_late(cluster: &mut Cluster, ticket: Ticket) {
+    let fate = cluster.wait(ticket);
+    assert!(format!("{fate:?}").contains(LATE), "it is not late: {fate:?}");
+}
+
+fn change(changes: &[(&str, i64)], deadline_ms: u64) -> deals_actors::Op {
+    ChangeUntil(changes.iter().map(|it| (it.0.into(), it.1)).collect(), deadline_ms)
+}
+
+/// Lets time pass until so long after a deadline.
+fn pass(cluster: &mut Cluster, deadline_ms: u64, by_ms: u64) {
+    cluster.time.0 = deadline_ms + by_ms;
+    cluster.run_for(20);
+}
+
+/// A firm on kernel 0 that has 100, some of it at a branch on kernel 1, which is cut off.
+fn firm_with_a_branch_away() -> (Cluster, [String; 2]) {
+    let (mut cluster, [ada, deal]) = firms(2, [0, 1]);
+    cluster.deal(&ada, &[Apply(-40), Split]);
+    cluster.drain();
+    for cash in [1, -1, 1, -1, 40] {
+        cluster.deal(&deal, &[Near(ada.clone(), vec![Apply(cash)])]);
+        cluster.drain();
+    }
+    cluster.network.cut_off = Some(KernelId(1));
+    (cluster, [ada, deal])
+}
+
+#[test]
+fn a_change_that_waits_for_a_recall_goes_by_the_funds_at_its_deadline() {
+    for method in ["run", "work"] {
+        for (cash, words) in [(150, SHORT), (90, MADE)] {
+            let (mut cluster, [ada, _]) = firm_with_a_branch_away();
+            let due = cluster.time.0 + 300;
+            let waiter = wait_in(&mut cluster, &ada, method, ApplyUntil(-cash, due));
+            pass(&mut cluster, due, 100);
+            cluster.deal(&ada, &[Apply(100)]);
+            pass(&mut cluster, due, 2000);
+            cluster.network.cut_off = None;
+            assert_ends(&mut cluster, waiter, words);
+        }
+    }
+}
+
+#[test]
+fn late_funds_do_not_count_of_an_asset_that_it_did_not_lack_at_first() {
+    let (mut cluster, [ada, deal]) = firms(2, [0, 1]);
+    let due = cluster.time.0 + 1000;
+    let both = change(&[("bonds", -10), ("cash", -100)], due);
+    let waiter = wait_in(&mut cluster, &deal, "run", call(&ada, &[both]));
+    cluster.network.cut_off = Some(KernelId(1));
+    cluster.deal(&ada, &[Apply(-100), change(&[("bonds", 10)], 0)]);
+    pass(&mut cluster, due, 100);
+    cluster.deal(&ada, &[Apply(100)]);
+    cluster.network.cut_off = None;
+    assert_ends(&mut cluster, waiter, SHORT);
+}
+
+#[test]
+fn a_deadline_that_has_moved_is_not_met_by_later_funds() {
+    for first_ms in [500, 60_000] {
+        let (mut cluster, [ada, deal]) = firms(2, [0, 1]);
+        let (first, due) = (cluster.time.0 + first_ms, cluster.time.0 + 1000);
+        cluster.deal(&ada, &[Note(first.to_string())]);
+        let waiter = wait_in(&mut cluster, &deal, "run", call(&ada, &[PayWhenDue(150)]));
+        cluster.deal(&ada, &[Note(due.to_string())]);
+        cluster.network.cut_off = Some(KernelId(1));
+        pass(&mut cluster, first.min(due), 0);
+        pass(&mut cluster, due, 100);
+        cluster.deal(&ada, &[Apply(50)]);
+        cluster.network.cut_off = None;
+        let fate = format!("{:?}", cluster.wait(waiter));
+        assert!(fate.contains(LATE) || fate.contains(SHORT), "{fate}");
+        assert_eq!(cluster.cash_of(&ada), 150);
+    }
+}
+
+#[test]
+fn a_deadline_that_was_extended_is_met_by_funds_that_came_before_it() {
+    let (mut cluster, [ada, deal]) = firms(2, [0, 1]);
+    let (first, due) = (cluster.time.0 + 500, cluster.time.0 + 1000);
+    cluster.deal(&ada, &[Note(first.to_string())]);
+    let waiter = wait_in(&mut cluster, &deal, "run", call(&ada, &[PayWhenDue(150)]));
+    cluster.deal(&ada, &[Note(due.to_string())]);
+    cluster.network.cut_off = Some(KernelId(1));
+    pass(&mut cluster, first, 100);
+    cluster.deal(&ada, &[Apply(50)]);
+    pass(&mut cluster, due, 5000);
+    cluster.network.cut_off = None;
+    cluster.wait(waiter).bytes();
+    assert_eq!(cluster.cash_of(&ada), 0);
+}
+
+#[test]
+fn a_change_whose_root_has_not_heard_of_its_refusal_in_time_is_not_paid_by_late_funds() {
+    for by_ms in [100, 5000] {
+        let (mut cluster, [ada, deal]) = firms(2, [0, 1]);
+        let due = cluster.time.0 + 300;
+        cluster.network.stalled = Some((KernelId(0), KernelId(1)));
+        let waiter = wait_in(&mut cluster, &deal, "run", call(&ada, &[ApplyUntil(-150, due)]));
+        pass(&mut cluster, due, by_ms);
+        cluster.deal(&ada, &[Apply(50)]);
+        cluster.free_links();
+        assert_is_late(&mut cluster, waiter);
+        assert_eq!(cluster.cash_of(&ada), 150);
+    }
+}
+
+/// Has a try that was sent in time arrive so long after its deadline, just behind its funds.
+fn try_arrives_late(by_ms: u64) {
+    let (mut cluster, [ada, deal]) = firms(2, [0, 1]);
+    let due = cluster.time.0 + 300;
+    cluster.network.stalled = Some((KernelId(1), KernelId(0)));
+    let waiter = wait_in(&mut cluster, &deal, "run", call(&ada, &[ApplyUntil(-150, due)]));
+    pass(&mut cluster, due, by_ms);
+    cluster.deal(&ada, &[Apply(50)]);
+    cluster.free_links();
+    assert_is_late(&mut cluster, waiter);
+}
+
+#[test]
+fn nor_is_one_whose_first_try_arrives_long_after_its_deadline() {
+    try_arrives_late(5000);
+}
+
+#[test]
+fn a_change_that_is_asked_for_after_its_deadline_goes_by_the_present() {
+    for method in ["run", "work"] {
+        let (mut cluster, [ada]) = firms(1, [0]);
+        let waiter = wait_in(&mut cluster, &ada, method, ApplyUntil(-100, 0));
+        assert_ends(&mut cluster, waiter, MADE);
+    }
+}
+
+#[test]
+fn an_older_change_that_is_not_made_has_ended_at_its_deadline_though_it_was_covered() {
+    for is_transfer in [true, false] {
+        let (mut cluster, [ada, bob, deal]) = firms(2, [0, 0, 1]);
+        let due = cluster.time.0 + 300;
+        let older = match is_transfer {
+            true => transfer(&ada, &bob, 150, Some(due)),
+            false => call(&ada, &[change(&[("bonds", -10), ("cash", -150)], due)]),
+        };
+        wait_in(&mut cluster, &deal, "run", older);
+        let young = wait_in(&mut cluster, &ada, "run", ApplyUntil(-150, due + 1000));
+        cluster.network.cut_off = Some(KernelId(1));
+        cluster.deal(&ada, &[Apply(50)]);
+        pass(&mut cluster, due, 3000);
+        cluster.network.cut_off = None;
+        assert_ends(&mut cluster, young, MADE);
+    }
+}
+
+// What follows is open. See `journal/cut-offs.md`.
+
+#[test]
+#[should_panic(expected = "it is not late")]
+fn a_first_try_that_arrives_just_after_its_deadline_is_not_paid_by_late_funds() {
+    try_arrives_late(100);
+}
+
+#[test]
+#[should_panic(expected = "it was paid")]
+fn a_change_that_had_its_funds_while_a_later_one_waited_is_not_paid_by_late_funds() {
+    let (mut cluster, [ada, bob]) = firms(1, [0, 0]);
+    let due = cluster.time.0 + 300;
+    let script = [ApplyUntil(-100, due), call(&bob, &[ApplyUntil(-150, due + 60_000)])];
+    let waiter = cluster.begin_deal(&ada, &script);
+    cluster.run_for(10);
+    cluster.deal(&ada, &[Apply(-100)]);
+    pass(&mut cluster, due, 5000);
+    cluster.deal(&ada, &[Apply(100)]);
+    cluster.deal(&bob, &[Apply(50)]);
+    cluster.wait(waiter);
+    assert_eq!(cluster.cash_of(&ada), 100, "it was paid");
+}
+
+#[test]
+#[should_panic(expected = "it was paid")]
+fn a_late_credit_at_a_branch_that_has_not_heard_of_the_recall_does_not_count() {
+    let (mut cluster, [ada, deal]) = firm_with_a_branch_away();
+    let due = cluster.time.0 + 300;
+    let waiter = wait_in(&mut cluster, &ada, "run", ApplyUntil(-150, due));
+    pass(&mut cluster, due, 100);
+    cluster.deal(&deal, &[Near(ada.clone(), vec![Apply(50)])]);
+    cluster.network.cut_off = None;
+    let fate = cluster.wait(waiter);
+    assert!(fate.result::<Report>().lines[0] != MADE, "it was paid");
+}
+
+#[test]
+#[should_panic(expected = "a healthy party is blamed")]
+fn a_transfer_behind_a_place_whose_root_is_away_does_not_blame_its_parties() {
+    let (mut cluster, [ada, bob, deal]) = firms(2, [0, 0, 1]);
+    let due = cluster.time.0 + 300;
+    wait_in(&mut cluster, &deal, "run", transfer(&ada, &bob, 101, Some(due)));
+    let young = wait_in(&mut cluster, &bob, "run", transfer(&ada, &bob, 100, Some(due)));
+    cluster.network.cut_off = Some(KernelId(1));
+    (0..8).for_each(|second| pass(&mut cluster, due, 1000 * second));
+    cluster.network.cut_off = None;
+    let lines = cluster.wait(young).result::<Report>().lines;
+    assert!(lines[0].contains(SHORT), "a healthy party is blamed: {lines:?}");
+}

@@ -12,7 +12,7 @@ use crate::apps::unknown_type;
 use crate::crank::Crank;
 use crate::crank::commit::Run;
 use crate::crank::txn::amounts::{Asker, Ruling as HomeRuling};
-use crate::crank::txn::transfer::Outcome;
+use crate::crank::txn::transfer::{Outcome, TOO_LATE};
 use crate::crank::writer::Writer;
 use crate::escrow::{Aim, Birth, Message, Party, Refusal, Ruling, Transfer};
 use crate::guest::Halt;
@@ -134,6 +134,9 @@ impl Writer<'_, '_> {
                     party.known_by = Some(recovery);
                 }
                 return self.register_opposite(aim, parties);
+            }
+            Outcome::Late(_) if aim != Aim::Move => {
+                return Err(Halt::failure(Failure::new(FailureKind::Error, TOO_LATE)));
             }
             Outcome::Late(party) => {
                 let Address { actor_type, id } = party.address();

@@ -16,7 +16,7 @@ use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::actors::ActorName;
 use crate::api::id::TaskId;
-use crate::api::rules::{CALL_BYTES, EFFECT_FUEL, SIDE_BY_SIDE_BYTES_MAX};
+use crate::api::rules::{CALL_BYTES, EFFECT_FUEL, LAST_TRY_MS, SIDE_BY_SIDE_BYTES_MAX};
 use crate::collections::encoding::{append, decode, encode};
 use crate::crank::Crank;
 use crate::crank::parts::asks::{
@@ -25,6 +25,7 @@ use crate::crank::parts::asks::{
 use crate::crank::parts::store::FOR_TRANSACTION;
 use crate::crank::transfers::asks::check_consent;
 use crate::crank::txn::events::Publication;
+use crate::crank::txn::transfer::TOO_LATE;
 use crate::crank::writer::Writer;
 use crate::escrow::{
     Action, Aim, AskHome, Birth, Branch, Change, Decision, Message, Refusal, Request, Shortage,
@@ -57,23 +58,29 @@ pub(super) enum Lines {
     /// It has no deadline.
     #[default]
     Passes,
-    /// It may take only what is left after the older places, and waits otherwise.
-    Waits,
+    /// A try of format 7 that may wait, which names no deadline.
+    OldWaits,
     /// A last try of format 7, which names its deadline only to the party that was short.
     OldLastTry(Option<(usize, Time)>),
     /// This deadline has come, so a refusal is its answer.
     LastTry(Time),
+    /// It may take only what is left after the older places, and otherwise waits until this deadline.
+    Waits(Time),
 }
 
 impl Lines {
     pub fn until(deadline: &Deadline, now: Time) -> Self {
-        if now < deadline.at { Self::Waits } else { Self::LastTry(deadline.at) }
+        if now < deadline.at { Self::Waits(deadline.at) } else { Self::LastTry(deadline.at) }
+    }
+
+    pub fn waits(self) -> bool {
+        matches!(self, Self::OldWaits | Self::Waits(_))
     }
 
     /// The deadline of a last try.
     fn passed_deadline(self) -> Option<Time> {
         match self {
-            Self::Passes | Self::Waits => None,
+            Self::Passes | Self::OldWaits | Self::Waits(_) => None,
             Self::OldLastTry(lacks) => Some(lacks.map_or(Time(u64::MAX), |it| it.1)),
             Self::LastTry(deadline) => Some(deadline),
         }
@@ -103,6 +110,10 @@ pub(in crate::crank) enum Ruling {
     Absent,
     /// Done for a workflow, under this recovery.
     Made(u64),
+    /// The funds are there, but the home cannot show that they were by the deadline.
+    Late,
+    /// It would wait for a recall, so the home must first know of its deadline. With all that it needs.
+    Unannounced(Vec<(String, i64)>),
 }
 
 impl Ruling {
@@ -117,6 +128,23 @@ enum Tried {
     AskHome(Option<Vec<usize>>),
 }
 
+/// Why a part has not decided on the funds.
+enum Undecided {
+    AskHome(Option<Vec<usize>>),
+    Late,
+    Unannounced,
+}
+
+impl Undecided {
+    fn into_tried(self, need: &[Change<'_>]) -> Tried {
+        match self {
+            Self::AskHome(wants) => Tried::AskHome(wants),
+            Self::Late => Tried::Ruled(Ruling::Late),
+            Self::Unannounced => Tried::Ruled(Ruling::Unannounced(own_all(need))),
+        }
+    }
+}
+
 /// Who has asked a home, as far as that matters there.
 #[derive(Clone, Copy, Default)]
 struct Manner<'a> {
@@ -129,6 +157,8 @@ struct Manner<'a> {
     leaves_hold: bool,
     /// Whether they are all that their transaction does, so that nothing else rests on a refusal.
     is_workflows: bool,
+    /// Whether they are an `apply` or a `hold`, which unlike a transfer may commit after their deadline.
+    outlasts_deadline: bool,
 }
 
 impl Writer<'_, '_> {
@@ -165,6 +195,7 @@ impl Writer<'_, '_> {
             Ruling::Refused(Refusal::Short(asset), _) => Progress::Short(asset),
             Ruling::Refused(Refusal::Overflow(asset), _) => Progress::Overflow(asset),
             Ruling::Absent => Progress::Objection("the actor was destroyed"),
+            Ruling::Late | Ruling::Unannounced(_) => Progress::Objection(TOO_LATE),
         };
         append(answer, &progress);
         Ok(Some(EFFECT_FUEL))
@@ -275,7 +306,16 @@ impl Writer<'_, '_> {
         self.lock(Item::Escrow, Mode::Shared)?;
         let status = Rows::new(&self.crank.state.actors, self.name).status()?.unwrap_or_default();
         let birth = (lines != Lines::Passes).then(|| self.crank.birth());
-        let mut manner = Manner { birth, lines, ..Manner::default() };
+        let outlasts_deadline = !matches!(asker, Asker::Transfer | Asker::Workflow { aim: Aim::Move, .. });
+        let mut manner = Manner { birth, lines, outlasts_deadline, ..Manner::default() };
+        // The try has been on its way, or has waited here, until after its deadline.
+        if let Lines::Waits(deadline) = lines
+            && outlasts_deadline
+            && deadline < self.crank.state.head.time
+            && !self.crank.state.restores.is_redoing
+        {
+            manner.lines = Lines::LastTry(deadline);
+        }
         match &asker {
             Asker::Part { split: Some(number), .. }
             | Asker::Workflow { known_by: Some(number), .. }
@@ -367,6 +407,7 @@ impl Writer<'_, '_> {
         let (is_branch, scope) = (parse_branch_id(self.actor.id).is_some(), &self.crank.work.scope);
         match what.and_then(|what| scope.record.tape.pinned(ask, what)) {
             Some(Pin::AskedHome(wants)) => return Ok(Tried::AskHome(wants.clone())),
+            Some(Pin::Late) => return Ok(Tried::Ruled(Ruling::Late)),
             Some(pin @ (Pin::Refused(it) | Pin::RefusedWithoutLock(it))) => {
                 let ruling = Ruling::Refused(it.0.clone(), it.1.clone());
                 if let Pin::RefusedWithoutLock(_) = pin {
@@ -410,6 +451,9 @@ impl Writer<'_, '_> {
                 }
                 let takes_locks = self.crank.work.scope.record.takes_locks;
                 takes_locks.then(|| pin(Box::new((refusal.clone(), need.clone()))))
+            }
+            Tried::Ruled(Ruling::Late) => {
+                self.crank.work.scope.record.takes_locks.then_some(Pin::Late)
             }
             Tried::Ruled(_) => {
                 if is_branch {
@@ -476,14 +520,15 @@ impl Writer<'_, '_> {
                 Tried::Ruled(Ruling::Refused(refusal.into_owned(), own_all(changes)))
             }
             // To wait, it must know what it needs in all, and its recalls must outlast the run.
-            Ok(_) if !takes_locks => return Err(self.crank.begin_locking()),
+            Ok(_) | Err(Undecided::Unannounced) if !takes_locks => return Err(self.crank.begin_locking()),
             Ok(_) => return Err(Fault::Damaged("a whole actor waits for rights".into()).into()),
-            Err(AskHome { wants }) => {
+            Err(Undecided::AskHome(wants)) => {
                 let assets = wants.iter().flatten().map(|place| changes[*place].0.to_owned());
                 let asked = (self.name.clone(), Vec::from_iter(assets));
                 self.crank.work.scope.run.asked.extend(Some(asked).filter(|it| !it.1.is_empty()));
                 Tried::AskHome(wants)
             }
+            Err(why) => why.into_tried(changes),
         })
     }
 
@@ -532,7 +577,7 @@ impl Writer<'_, '_> {
                     head.number = head.number.max(ticket);
                     return Err(self.crank.wait(Wait::Rights { ticket, vat: name.vat() }));
                 }
-                Err(AskHome { wants }) => return Ok(Tried::AskHome(wants)),
+                Err(why) => return Ok(why.into_tried(&sums)),
             }
         }
         let scope = &mut self.crank.work.scope;
@@ -577,15 +622,19 @@ impl Part<'_, '_, '_> {
         action: Action,
         changes: &[Change<'n>],
         manner: Manner<'_>,
-    ) -> Result<Decision<'n>, AskHome> {
+    ) -> Result<Decision<'n>, Undecided> {
         if let Some(number) = self.branch() {
             return Branch::load(self.store(), number)
                 .attempt(action, changes)
-                .map(|()| Decision::Done);
+                .map(|()| Decision::Done)
+                .map_err(|AskHome { wants }| Undecided::AskHome(wants));
         }
-        let decision = self.attempt_at_home(action, changes, manner);
+        let decision = self.attempt_at_home(action, changes, manner)?;
+        if manner.birth.is_some() {
+            self.keep_history(decision, changes, manner)?;
+        }
         // One that waits for funds is woken when a hold is freed.
-        if let (Decision::Refused(refusal), false) = (decision, manner.lines == Lines::Waits) {
+        if let (Decision::Refused(refusal), false) = (decision, manner.lines.waits()) {
             self.check_refusal(refusal, changes, manner.lines != Lines::Passes);
         }
         Ok(decision)
@@ -596,18 +645,60 @@ impl Part<'_, '_, '_> {
         action: Action,
         changes: &[Change<'n>],
         manner: Manner<'_>,
-    ) -> Decision<'n> {
+    ) -> Result<Decision<'n>, Undecided> {
         if let Some(deadline) = manner.lines.passed_deadline() {
             if let Some(decision) = self.refuse_last_try(changes, manner.birth, deadline) {
-                return decision;
+                return Ok(decision);
+            }
+            if self.is_late(changes, manner, deadline) {
+                return Err(Undecided::Late);
             }
         } else if let Some(asset) = self.side(changes, manner.birth).is_behind_others() {
-            return Decision::Refused(Refusal::Short(asset));
+            return Ok(Decision::Refused(Refusal::Short(asset)));
         }
         let writer = self.store().writer();
         let (record, now) = (&writer.crank.work.scope.record, writer.crank.state.head.time);
         let waited_ms = now.0.saturating_sub(record.terms.now.0);
-        self.home().attempt(Request { action, changes, wants: manner.wants, waited_ms })
+        Ok(self.home().attempt(Request { action, changes, wants: manner.wants, waited_ms }))
+    }
+
+    /// Follows the decision on a change with a deadline, for the sake of later last tries.
+    #[inline(never)]
+    fn keep_history(
+        &mut self,
+        decision: Decision<'_>,
+        changes: &[Change<'_>],
+        Manner { birth, lines, outlasts_deadline, .. }: Manner<'_>,
+    ) -> Result<(), Undecided> {
+        let is_redoing = self.store().writer().crank.state.restores.is_redoing;
+        let mut side = self.side(changes, birth);
+        match (decision, lines) {
+            (Decision::Done, Lines::Waits(at) | Lines::LastTry(at)) if !outlasts_deadline => {
+                side.note_grant(at.0)
+            }
+            (Decision::Done, _) => side.note_grant(u64::MAX),
+            (Decision::Wait(_), Lines::Waits(at)) if outlasts_deadline && !is_redoing => {
+                if changes.iter().any(|it| it.1 < 0 && !side.is_expected(it.0, at.0)) {
+                    return Err(Undecided::Unannounced);
+                }
+            }
+            _ => {}
+        }
+        Ok(())
+    }
+
+    /// Whether a last try that the lines let through must fail all the same, since its funds may have come after the deadline.
+    #[inline(never)]
+    fn is_late(&mut self, changes: &[Change<'_>], manner: Manner<'_>, deadline: Time) -> bool {
+        let Crank { state, work, .. } = self.store().writer().crank;
+        let (terms, birth) = (&work.scope.record.terms, manner.birth.unwrap_or_default());
+        // One that is asked for after its deadline does not wait, and goes by the present.
+        let was_in_time = terms.began.time().0.min(birth.at_ms) < deadline.0;
+        let applies = was_in_time && manner.outlasts_deadline && !state.restores.is_redoing;
+        // With no place it has never been short, unless word of that was lost. So it may only be slow, or have waited for another change.
+        let has_waited = terms.lessons.in_line_since.is_some() && !manner.is_workflows;
+        let is_overdue = state.head.time.0 > deadline.0.saturating_add(LAST_TRY_MS);
+        applies && self.side(changes, manner.birth).is_late(deadline.0, is_overdue && !has_waited)
     }
 
     /// Gives nothing if the lines let it through. It interrupts the run if the answer is not certain yet.

@@ -402,17 +402,17 @@ impl Crank<'_> {
             }
             Setback::Short(needs, deadline) => {
                 keep_deadline(&deadline);
-                let at = deadline.at;
+                let (at, is_short) = (deadline.at, deadline.lacks.is_some());
                 (record.wait, record.deadline) = (Wait::Wake, Some(deadline));
                 terms.placing = Placing::Fixed;
                 // The message that brings the funds may be the next in its lane.
-                if mem::take(&mut root.blocks_lane) {
+                if is_short && mem::take(&mut root.blocks_lane) {
                     self.state.mail.block(root.message.lane, None);
                 }
                 let since = *lessons.in_line_since.get_or_insert(self.state.head.time);
                 for need in needs {
                     let Some(vat) = self.state.apps.vat_of(need.party.address()) else { continue };
-                    let join = Move::Join(Some(at));
+                    let join = if is_short { Move::Join(Some(at)) } else { Move::Announce(at) };
                     self.signal(vat, &TxnMessage::ChangePlaces(txn, since, need.clone(), join))?;
                     root.add_need(need, at);
                 }

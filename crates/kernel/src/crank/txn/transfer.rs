@@ -24,13 +24,17 @@ use crate::txn::record::Record;
 use crate::txn::scope::Scope;
 use crate::{ActorId, Fault, NAME_BYTES_MAX, Time};
 
+/// Why an `apply` or a `hold` fails that can be neither made nor called short.
+pub(in crate::crank) const TOO_LATE: &str =
+    "the deadline has passed, and the escrow cannot tell whether the funds were there by then";
+
 /// How a transfer has ended.
 pub(in crate::crank) enum Outcome {
     /// With each party's ruling.
     Made(Vec<Ruling>),
     /// This party cannot make its changes or, with no refusal, does not exist.
     Refused(ActorId, Option<Refusal>),
-    /// This party had not answered by the deadline.
+    /// This party had not answered by the deadline, or cannot tell what it had then.
     Late(ActorId),
 }
 
@@ -109,6 +113,14 @@ impl Writer<'_, '_> {
         let refusals = Vec::from_iter(
             parties.iter().map(address_of).zip(&rulings).filter(|it| !it.1.is_done()),
         );
+        match (&refusals[..], &deadline) {
+            (&[(party, Ruling::Late)], _) => return Ok(Outcome::Late(actor_id(party))),
+            ([(_, Ruling::Unannounced(_))], Some(deadline)) => {
+                self.crank.drop_since(beginning);
+                return Err(self.wait_for_funds(&refusals, deadline.clone()));
+            }
+            _ => {}
+        }
         // Funds cannot mend a party that is absent or full.
         let is_short = |it: &Ruling| matches!(it, Ruling::Refused(Refusal::Short(_), _));
         let refused = refusals.iter().find(|it| !is_short(it.1)).or(refusals.first());
@@ -141,7 +153,7 @@ impl Writer<'_, '_> {
         let ruling =
             self.ask_home_now(changes, None, (lines, kind == ChangeKind::ApplyUndoable))?;
         match ruling {
-            Ruling::Refused(Refusal::Short(_), _) if lines == Lines::Waits => {
+            Ruling::Refused(Refusal::Short(_), _) | Ruling::Unannounced(_) if lines.waits() => {
                 Err(self.wait_for_funds(&[(home, &ruling)], deadline))
             }
             ruling => Ok(ruling),
@@ -197,11 +209,14 @@ impl Writer<'_, '_> {
     ) -> Halt {
         let mut needs = Vec::new();
         for &(party, ruling) in refusals.iter().rev() {
-            if let Ruling::Refused(Refusal::Short(asset), need) = ruling {
-                (deadline.party, deadline.lacks) = (actor_id(party), Some(asset.clone()));
-                let changes = need.iter().filter(|it| it.1 < 0).cloned().collect();
-                needs.push(Need { party: actor_id(party), changes });
-            }
+            let (lacks, need) = match ruling {
+                Ruling::Refused(Refusal::Short(asset), need) => (Some(asset.clone()), need),
+                Ruling::Unannounced(need) => (None, need),
+                _ => continue,
+            };
+            (deadline.party, deadline.lacks) = (actor_id(party), lacks);
+            let changes = need.iter().filter(|it| it.1 < 0).cloned().collect();
+            needs.push(Need { party: actor_id(party), changes });
         }
         self.crank.set_back(Setback::Short(needs, Box::new(deadline)))
     }
@@ -276,6 +291,8 @@ impl Crank<'_> {
                 Move::Join(deadline) => {
                     return may_join && side.join_lines(deadline.map(|it| it.0));
                 }
+                Move::Announce(deadline) if may_join => side.announce(deadline.0),
+                Move::Announce(_) => {}
                 Move::End(deadline) => side.end_wait(deadline.0),
                 Move::Leave(ended) => side.leave_lines(ended.0),
             }
@@ -284,7 +301,7 @@ impl Crank<'_> {
         // A refusal is no answer here, so nothing need be asked of other roots.
         self.work.scope.run.interrupt = None;
         self.commit_effects()?;
-        if matches!(change, Move::Join(_)) && !sleeps {
+        if matches!(change, Move::Join(_) | Move::Announce(_)) && !sleeps {
             self.signal(txn.vat, &TxnMessage::Wake(txn))
         } else {
             Ok(())

@@ -73,6 +73,8 @@ pub enum Op {
     SpinUnlessAsManyNotes(String),
     /// Fails.
     Fail,
+    /// Changes any assets, and waits for funds until that time. A refusal is only reported.
+    ChangeUntil(Vec<(String, i64)>, u64),
 }
 
 /// What a script has read, and the timers that it has set.
@@ -227,6 +229,11 @@ async fn take(ctx: Context<Firm>, op: Op, report: &mut Report) -> Result<()> {
         Op::ApplyUndoable(change) => ctx.escrow().apply_undoable([("cash", change)]).await?,
         Op::ApplyUntil(change, deadline_ms) => {
             let made = ctx.escrow().until(deadline_ms).apply([("cash", change)]).await;
+            report.lines.push(made.map_or_else(|why| why.to_string(), |()| "made".into()));
+        }
+        Op::ChangeUntil(changes, deadline_ms) => {
+            let changes = changes.iter().map(|it| (it.0.as_str(), it.1));
+            let made = ctx.escrow().until(deadline_ms).apply(changes).await;
             report.lines.push(made.map_or_else(|why| why.to_string(), |()| "made".into()));
         }
         Op::Transfer(from, to, cash, deadline_ms) => {
