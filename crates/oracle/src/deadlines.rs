@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use oracle_actors::{Job, Op, Program};
+use oracle_actors::{Job, Op, Program, TOO_LATE};
 
 use crate::search::{Placed, Work};
 use crate::{Span, Violation};
@@ -25,6 +25,17 @@ impl Clock {
     pub fn check(self, order: &[Placed<'_>]) -> Result<(), Violation> {
         for placed in order {
             let (span, notes) = (placed.transaction.span, placed.transaction.ending.notes());
+            if notes.contains(TOO_LATE) {
+                let steps = placed.job().into_iter().flat_map(steps_of);
+                let waits = steps.filter_map(|(_, op)| match op {
+                    Op::Add(_, ms) | Op::Hold(_, ms) => ms,
+                    _ => None,
+                });
+                if waits.min().is_none_or(|ms| span.ended < self.after(span, ms)) {
+                    let detail = format!("{} has failed as late in {span:?}", placed.transaction.path);
+                    return Err(Violation { rule: "a change has given up early", detail });
+                }
+            }
             let notes = BTreeMap::from_iter(notes.split(' ').filter_map(|it| it.split_once('=')));
             for (path, op) in placed.job().into_iter().flat_map(steps_of) {
                 let (Op::Add(_, Some(ms)) | Op::Hold(_, Some(ms)) | Op::Transfer(_, Some(ms))) = op

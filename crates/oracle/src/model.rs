@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
 
-use oracle_actors::{Job, Leg, Notes, Op, Program, SCAN_ROWS, Step, is_purse};
+use oracle_actors::{TOO_LATE, Job, Leg, Notes, Op, Program, SCAN_ROWS, Step, is_purse};
 
 use crate::Population;
 
@@ -184,6 +184,11 @@ impl<'a> Run<'a> {
     pub fn method(&mut self, actor: &str, job: &Job) -> Ending {
         let savepoint = (self.model.clone(), self.events.clone());
         let program: Program = job.program.parse().expect("that is a program");
+        let is_late = self.witness == TOO_LATE
+            || self.witness.contains(&format!("{TOO_LATE} {}=failed", job.path));
+        if is_late && may_be_late(&program) {
+            return Ending::Failed(TOO_LATE.into());
+        }
         let mut notes = Notes::new(job);
         let stop = program.steps(&job.path).find_map(|(path, step)| {
             let runs = !step.is_conditional || notes.is_odd();
@@ -457,6 +462,15 @@ fn reason(change: i128) -> &'static str {
 }
 
 /// Says whether the callee has returned.
+/// Whether its handler, or one that it forwards to, takes funds with a deadline.
+fn may_be_late(program: &Program) -> bool {
+    program.0.iter().any(|step| match step.op {
+        Op::Add(..0, Some(_)) | Op::Hold(..0, Some(_)) => true,
+        Op::Forward(_) => may_be_late(&step.body),
+        _ => false,
+    })
+}
+
 fn note_reply(notes: &mut Notes, path: &str, ending: &Ending) -> bool {
     notes.append(ending.notes());
     if let Ending::Failed(_) = ending {

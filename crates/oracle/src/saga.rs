@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crank_abi::{Failure, FailureKind};
-use oracle_actors::Notes;
+use oracle_actors::{Notes, TOO_LATE};
 use serde_json::Value;
 
 use crate::model::Ending;
@@ -115,7 +115,11 @@ impl<'r> Saga<'r> {
         published: Option<Ending>,
     ) -> Result<Option<Ending>, Violation> {
         let Some(notes) = &self.notes else { return Ok(published) };
-        let own = notes.split(' ').filter(|word| word.starts_with(&format!("{step}.")));
+        let words = Vec::from_iter(notes.split(' '));
+        // That note has no path, and precedes the one of its call.
+        let named = |nth: usize| words.get(nth + usize::from(words[nth] == TOO_LATE));
+        let is_own = |nth: &usize| named(*nth).is_some_and(|it| it.starts_with(&format!("{step}.")));
+        let own = (0..words.len()).filter(is_own).map(|nth| words[nth]);
         let told = Ending::Returned(Vec::from_iter(own).join(" "));
         if published.as_ref().is_some_and(|it| *it != told) {
             let detail = format!("{step} has {told}, and has published {published:?}");

@@ -22,6 +22,8 @@ pub const SCAN_ROWS: usize = 2;
 pub const UNCERTAIN: &str = "uncertain";
 /// What it notes of a call that was certainly given up.
 pub const GIVEN_UP: &str = "given-up";
+/// The only note of a handler that has failed since a purse could not tell what it had at a deadline.
+pub const TOO_LATE: &str = "too=late";
 
 /// The argument of every method that runs a program.
 #[crankworks::data]

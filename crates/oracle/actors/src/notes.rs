@@ -77,6 +77,9 @@ impl Notes {
 
     /// The notes in the message of a failure, unless something other than a program has raised it.
     pub fn in_failure(message: &str) -> Option<&str> {
+        if message.contains("cannot tell whether the funds were there") {
+            return Some(crate::TOO_LATE);
+        }
         Some(message.split_once("<<")?.1.split_once(">>")?.0)
     }
 

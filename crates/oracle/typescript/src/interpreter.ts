@@ -109,5 +109,6 @@ export class Interpreter {
 export function notesOf(error: unknown): string {
   if (!(error instanceof Failure)) return `unexpected=${error}`;
   if (error.kind !== "error" && error.kind !== "panic") return `unexpected=${error.kind}(${error.message})`;
+  if (error.message.includes("cannot tell whether the funds were there")) return "too=late";
   return /<<(.*?)>>/.exec(error.message)?.[1] ?? "";
 }

@@ -312,6 +312,7 @@ impl Writer<'_, '_> {
         if let Lines::Waits(deadline) = lines
             && outlasts_deadline
             && deadline < self.crank.state.head.time
+            && !self.crank.work.scope.run.is_repeat
             && !self.crank.state.restores.is_redoing
         {
             manner.lines = Lines::LastTry(deadline);
@@ -694,7 +695,8 @@ impl Part<'_, '_, '_> {
         let (terms, birth) = (&work.scope.record.terms, manner.birth.unwrap_or_default());
         // One that is asked for after its deadline does not wait, and goes by the present.
         let was_in_time = terms.began.time().0.min(birth.at_ms) < deadline.0;
-        let applies = was_in_time && manner.outlasts_deadline && !state.restores.is_redoing;
+        let is_repeat = work.scope.run.is_repeat || state.restores.is_redoing;
+        let applies = was_in_time && manner.outlasts_deadline && !is_repeat;
         // With no place it has never been short, unless word of that was lost. So it may only be slow, or have waited for another change.
         let has_waited = terms.lessons.in_line_since.is_some() && !manner.is_workflows;
         let is_overdue = state.head.time.0 > deadline.0.saturating_add(LAST_TRY_MS);
