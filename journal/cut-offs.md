@@ -29,7 +29,7 @@ A place of format 7 has no deadline. While one is the oldest, each millisecond i
 
 A second check found that the rule failed unsafely: where the home had no history, it took that for "nothing came" ([the bug](bugs/late-funds-without-a-history.md)).
 Now a line keeps the time of its latest credit, and its own beginning counts as one. Its history *reaches* a deadline if it heard of that in time, or if no credit has come since.
-If it does not, and the funds are there now, an `apply` or a `hold` fails its handler with "the escrow cannot tell whether the funds were there". It is no refusal, since existing modules know only `Short` and `Overflow`.
+If it does not, and the funds are there now, an `apply` or a `hold` fails with "the escrow cannot tell whether the funds were there". That ends a handler in Rust, and is thrown in TypeScript. It is no refusal, since existing modules know only `Short` and `Overflow`.
 
 So that this is rare, a waiter has a place at every asset that it needs, which claims nothing where it lacks nothing. One that is about to wait for a recall takes such places first.
 Every try names its deadline, and one that finds it passed at the home is a last try.
@@ -64,6 +64,9 @@ And a refusal can be untrue in two.
 
 - A transfer that is behind a place whose root's kernel is down is called `Late`, and names a healthy party. The home cannot know whether that place was cancelled in time, and it knows no actor to name for it.
 - An `apply` or a `hold` that the home has let through, and whose transaction then fails, keeps its claim until that failure. This has no test.
+
+A forced recovery does not look back. So a change whose refusal was lost with its root may be made there with late funds, and the report lists it as in doubt. This has no test.
+While a place of format 7 is the oldest, the history gains a row for each busy millisecond.
 
 A last try examines 256 places with earlier deadlines. Before it refuses for further ones, it asks their roots.
 

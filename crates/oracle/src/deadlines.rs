@@ -32,7 +32,8 @@ impl Clock {
                     _ => None,
                 });
                 if waits.min().is_none_or(|ms| span.ended < self.after(span, ms)) {
-                    let detail = format!("{} has failed as late in {span:?}", placed.transaction.path);
+                    let detail =
+                        format!("{} has failed as late in {span:?}", placed.transaction.path);
                     return Err(Violation { rule: "a change has given up early", detail });
                 }
             }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::fmt;
 
-use oracle_actors::{TOO_LATE, Job, Leg, Notes, Op, Program, SCAN_ROWS, Step, is_purse};
+use oracle_actors::{Job, Leg, Notes, Op, Program, SCAN_ROWS, Step, TOO_LATE, is_purse};
 
 use crate::Population;
 

@@ -118,7 +118,8 @@ impl<'r> Saga<'r> {
         let words = Vec::from_iter(notes.split(' '));
         // That note has no path, and precedes the one of its call.
         let named = |nth: usize| words.get(nth + usize::from(words[nth] == TOO_LATE));
-        let is_own = |nth: &usize| named(*nth).is_some_and(|it| it.starts_with(&format!("{step}.")));
+        let is_own =
+            |nth: &usize| named(*nth).is_some_and(|it| it.starts_with(&format!("{step}.")));
         let own = (0..words.len()).filter(is_own).map(|nth| words[nth]);
         let told = Ending::Returned(Vec::from_iter(own).join(" "));
         if published.as_ref().is_some_and(|it| *it != told) {

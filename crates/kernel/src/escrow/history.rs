@@ -80,7 +80,12 @@ impl<'a, S: Store> History<'a, S> {
     /// Notes that the change of a place has been let through, and may commit until this time.
     pub fn note_grant(&mut self, birth: Birth, until_ms: u64) {
         if self.latest_commit(birth).is_some_and(|it| it < until_ms) {
-            self.store.set_history(self.asset, Table::Granted, key_of(birth), Some(until_ms.into()));
+            self.store.set_history(
+                self.asset,
+                Table::Granted,
+                key_of(birth),
+                Some(until_ms.into()),
+            );
         }
     }
 
@@ -104,7 +109,12 @@ impl<'a, S: Store> History<'a, S> {
     pub fn note_funds(&mut self, change: i64) {
         let at_ms = self.store.decided_ms();
         if change > 0 && at_ms > self.last_credit_ms() {
-            self.store.set_history(self.asset, Table::LastCredit, Key::default(), Some(at_ms.into()));
+            self.store.set_history(
+                self.asset,
+                Table::LastCredit,
+                Key::default(),
+                Some(at_ms.into()),
+            );
         }
         if let Some(period) = self.period_of(at_ms) {
             self.add(Table::Totals, [period, FUNDS, 0, 0], change.into());

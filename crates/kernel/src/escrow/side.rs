@@ -67,7 +67,8 @@ impl<'a, 'n, S: Store> Side<'a, 'n, S> {
     /// Whether the home has all that it needs, and cannot show that this was there by the deadline. Unless it `needs_places`,
     /// the present counts for an asset where it has none.
     pub fn is_late(&mut self, deadline_ms: u64, needs_places: bool) -> bool {
-        self.debits().any(|(asset, _)| !self.knows_funds(asset, deadline_ms).unwrap_or(!needs_places))
+        self.debits()
+            .any(|(asset, _)| !self.knows_funds(asset, deadline_ms).unwrap_or(!needs_places))
             && self.changes.iter().all(|it| self.home().lack(*it).is_none())
     }
 

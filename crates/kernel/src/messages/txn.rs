@@ -513,7 +513,8 @@ impl fmt::Display for TxnMessage<'_> {
             Self::Awaited(_) => out.write_str("another waits for this one"),
             Self::Pressed(_) => out.write_str("an older one waits for this one"),
             Self::Blocked(_) => out.write_str("this one waits for another"),
-            Self::JoinLines(.., need) | Self::ChangePlaces(.., need, Move::Join(_) | Move::Announce(_)) => {
+            Self::JoinLines(.., need)
+            | Self::ChangePlaces(.., need, Move::Join(_) | Move::Announce(_)) => {
                 write!(out, "wait for funds at {}", need.party)
             }
             Self::ResumeLine(party, _) => write!(out, "go on with a line at {party}"),

@@ -292,6 +292,23 @@ fn nor_is_one_whose_first_try_arrives_long_after_its_deadline() {
 }
 
 #[test]
+fn a_workflow_whose_change_is_late_fails_and_leaves_nothing() {
+    let (mut cluster, [ada, deal]) = firms(2, [0, 1]);
+    cluster.deal(&ada, &[Split]);
+    cluster.drain();
+    let due = cluster.time.0 + 300;
+    cluster.network.stalled = Some((KernelId(1), KernelId(0)));
+    let script = vec![Book(1), WorkNear(ada.clone(), vec![ApplyUntil(-10, due)])];
+    let waiter = cluster.start(&name(&deal), "work", &script);
+    cluster.run_for(10);
+    pass(&mut cluster, due, 5000);
+    cluster.free_links();
+    assert_is_late(&mut cluster, waiter);
+    cluster.fate(waiter).failure();
+    assert_eq!(cluster.bookings_of(&deal), [0; 0]);
+}
+
+#[test]
 fn a_change_that_is_asked_for_after_its_deadline_goes_by_the_present() {
     for method in ["run", "work"] {
         let (mut cluster, [ada]) = firms(1, [0]);

@@ -60,6 +60,8 @@ export class Interpreter {
     } catch (reason) {
       if (reason instanceof Refusal) notes.note(step, reason.reason);
       else if (reason instanceof TransferRefusal) notes.note(step, reason.reason === "late" ? "late" : `${reason.reason}:${reason.id}`);
+      // In Rust, no handler can catch that.
+      else if ((step.op === "add" || step.op === "hold") && notesOf(reason) === TOO_LATE) throw reason;
       else this.noteReply(step, { status: "rejected", reason });
       return false;
     }
@@ -105,10 +107,12 @@ export class Interpreter {
   }
 }
 
+const TOO_LATE = "too=late";
+
 /** The notes of a callee that has failed. A kind of failure that no program causes is noted, so the judge will see it. */
 export function notesOf(error: unknown): string {
   if (!(error instanceof Failure)) return `unexpected=${error}`;
   if (error.kind !== "error" && error.kind !== "panic") return `unexpected=${error.kind}(${error.message})`;
-  if (error.message.includes("cannot tell whether the funds were there")) return "too=late";
+  if (error.message.includes("cannot tell whether the funds were there")) return TOO_LATE;
   return /<<(.*?)>>/.exec(error.message)?.[1] ?? "";
 }

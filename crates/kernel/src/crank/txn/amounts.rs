@@ -306,7 +306,8 @@ impl Writer<'_, '_> {
         self.lock(Item::Escrow, Mode::Shared)?;
         let status = Rows::new(&self.crank.state.actors, self.name).status()?.unwrap_or_default();
         let birth = (lines != Lines::Passes).then(|| self.crank.birth());
-        let outlasts_deadline = !matches!(asker, Asker::Transfer | Asker::Workflow { aim: Aim::Move, .. });
+        let outlasts_deadline =
+            !matches!(asker, Asker::Transfer | Asker::Workflow { aim: Aim::Move, .. });
         let mut manner = Manner { birth, lines, outlasts_deadline, ..Manner::default() };
         // The try has been on its way, or has waited here, until after its deadline.
         if let Lines::Waits(deadline) = lines
@@ -521,7 +522,9 @@ impl Writer<'_, '_> {
                 Tried::Ruled(Ruling::Refused(refusal.into_owned(), own_all(changes)))
             }
             // To wait, it must know what it needs in all, and its recalls must outlast the run.
-            Ok(_) | Err(Undecided::Unannounced) if !takes_locks => return Err(self.crank.begin_locking()),
+            Ok(_) | Err(Undecided::Unannounced) if !takes_locks => {
+                return Err(self.crank.begin_locking());
+            }
             Ok(_) => return Err(Fault::Damaged("a whole actor waits for rights".into()).into()),
             Err(Undecided::AskHome(wants)) => {
                 let assets = wants.iter().flatten().map(|place| changes[*place].0.to_owned());
