@@ -31,14 +31,14 @@ A second check found that the rule failed unsafely: where the home had no histor
 Now a line keeps the time of its latest credit, and its own beginning counts as one. Its history *reaches* a deadline if it heard of that in time, or if no credit has come since.
 If it does not, and the funds are there now, an `apply` or a `hold` fails with "the escrow cannot tell whether the funds were there". That ends a handler in Rust, and is thrown in TypeScript. It is no refusal, since existing modules know only `Short` and `Overflow`.
 
-So that this is rare, a waiter has a place at every asset that it needs, which claims nothing where it lacks nothing. One that is about to wait for a recall takes such places first.
+So that this is rare, a waiter has a place at every asset that it needs, which claims nothing where it lacks nothing. One that is about to wait for a recall takes its places first, and claims what the home lacks.
 Every try names its deadline, and one that finds it passed at the home is a last try.
 
 | Option | Why not |
 |---|---|
 | The time of the latest credit in every account | Every trade would write eight more bytes for each account. A busy asset could still show nothing, and nor could one whose branches take credits |
 | Fail every last try that has no place | A funded change would fail whenever its first try crossed the deadline, or a later change of its transaction had to wait |
-| Sleep in the line during a recall | Later messages would pass a change that lacks nothing, and younger changes would wait behind it |
+| Sleep in the line during a recall | Later messages would pass a change that lacks nothing |
 
 A place whose change the home has never let through has ended at its deadline, whenever its root says so. So has a transfer's that was not made.
 

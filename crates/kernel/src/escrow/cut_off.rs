@@ -71,8 +71,8 @@ impl<'a, S: Store> CutOff<'a, S> {
 
     /// The same while rights are on their way back.
     pub fn shortage_during_recall(&mut self, claim: Claim) -> Option<Shortage> {
-        let late = self.gains(claim).funds;
-        let rests_on_late = late > 0 && i128::from(self.free) - late < claim.need.into();
+        let Gains { funds, departed } = self.gains(claim);
+        let rests_on_late = (funds > 0 || departed > 0) && !self.covered(claim, self.free.into());
         rests_on_late.then_some(Shortage::BehindRecall(self.free))
     }
 

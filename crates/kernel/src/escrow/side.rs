@@ -101,7 +101,7 @@ impl<'a, 'n, S: Store> Side<'a, 'n, S> {
 
     /// Claims each asset that it lacks, and says whether there is any. A root of format 7 names no deadline.
     pub fn join_lines(&mut self, deadline_ms: Option<u64>) -> bool {
-        deadline_ms.inspect(|it| self.announce(*it));
+        deadline_ms.inspect(|it| self.keep_history(*it));
         let (changes, is_behind) = (self.changes, self.is_behind_others());
         let lacks = |change: &&Change<'n>| self.home().probe(**change, 0) != Decision::Done;
         let short = is_behind.or_else(|| Some(changes.iter().find(lacks)?.0));
@@ -112,9 +112,21 @@ impl<'a, 'n, S: Store> Side<'a, 'n, S> {
         short.is_some()
     }
 
+    /// Precedes a wait for a recall. It claims what the home lacks, and needs no wake.
+    pub fn announce(&mut self, deadline_ms: u64) {
+        let Some(birth) = self.birth else { return };
+        self.keep_history(deadline_ms);
+        for &(asset, change) in self.changes.iter().filter(|it| it.1 < 0) {
+            if self.home().lack((asset, change)).is_some() {
+                Line::new(self.store, asset).set(birth, change.unsigned_abs(), Some(Turn::Due));
+                self.home().review_line(asset);
+            }
+        }
+    }
+
     /// Has the history of each asset that it needs kept from this deadline on, by a place that claims nothing.
     /// Rights that branches have are recalled, since the home does not see their credits.
-    pub fn announce(&mut self, deadline_ms: u64) {
+    fn keep_history(&mut self, deadline_ms: u64) {
         let Some(birth) = self.birth else { return };
         for (asset, _) in self.debits() {
             if self.has_place(asset) {

@@ -211,6 +211,22 @@ fn a_change_that_waits_for_a_recall_goes_by_the_funds_at_its_deadline() {
 }
 
 #[test]
+fn an_older_change_that_waits_for_the_same_recall_counts() {
+    for (cash, words) in [(65, SHORT), (30, MADE)] {
+        let (mut cluster, [ada, _]) = firm_with_a_branch_away();
+        let due = cluster.time.0 + 300;
+        let old = wait_in(&mut cluster, &ada, "work", ApplyUntil(-70, due + 60_000));
+        let young = wait_in(&mut cluster, &ada, "work", ApplyUntil(-cash, due));
+        pass(&mut cluster, due, 100);
+        cluster.deal(&ada, &[Apply(100)]);
+        pass(&mut cluster, due, 2000);
+        cluster.network.cut_off = None;
+        assert_ends(&mut cluster, old, MADE);
+        assert_ends(&mut cluster, young, words);
+    }
+}
+
+#[test]
 fn late_funds_do_not_count_of_an_asset_that_it_did_not_lack_at_first() {
     let (mut cluster, [ada, deal]) = firms(2, [0, 1]);
     let due = cluster.time.0 + 1000;
