@@ -65,13 +65,22 @@ fn was_filled(store: &SharedStore) -> Result<bool> {
 /// The generations that have archived under this place, in order. A read that fails is no sign that one has not.
 fn generations_in(first: &ObjectStore) -> Result<Vec<u32>> {
     let (mut found, mut number) = (Vec::new(), 0);
+    let has = |number, file| {
+        let name = format!("{}/{file}", crank_server::store_of(".", number));
+        first.get(name.trim_start_matches("./")).map(|it| it.is_some())
+    };
+    // One that has lost the file of its owner cannot be read, but no earlier one may pass for the last.
+    let mut unreadable = None;
     while number <= found.last().map_or(0, |last| last + 1) + SKIPPED_MAX {
-        let name = format!("{}/{}", crank_server::store_of(".", number), SharedStore::OWNER);
-        if first.get(name.trim_start_matches("./"))?.is_some() {
+        if has(number, SharedStore::OWNER)? {
             found.push(number);
+            unreadable = None;
+        } else if has(number, SharedStore::ID)? {
+            unreadable = Some(number);
         }
         number += 1;
     }
+    found.extend(unreadable);
     Ok(found)
 }
 

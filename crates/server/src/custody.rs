@@ -10,7 +10,7 @@ use crank_kernel::{KernelId, Time};
 use crank_node::{NodeId, ReplicaState};
 use crank_storage::{
     Archive, ArchiveConfig, KEY_FILE, ObjectStore, Reader, Scrub, SharedStore, Signer, Store,
-    StoreError, Tuning, Uploader, UploaderError, former_places, with_inherited,
+    StoreError, Tuning, Uploader, UploaderError, former_places,
 };
 use futures_util::future::join_all;
 use tokio::runtime::Handle;
@@ -24,8 +24,8 @@ use crate::http::ApiState;
 use crate::inherited::Inherited;
 use crate::runtime::hands::Hands;
 use crate::runtime::pacer::Budget;
-use crate::snapshot_notes::Archived;
-use crate::stored_revocations::SavedRevocations;
+use crate::store_notes::StoreNotes;
+use crate::succession::own_whereabouts;
 use crate::tail_sending::{StandIns, is_sender, keep_sending};
 use crate::timeouts::custody::{BUCKET_ID_LIFE, MAP_PATIENCE, PACKING_TIME, ROUND};
 use crate::{Settings, StartError, privacy};
@@ -140,8 +140,8 @@ fn stores(settings: &Settings, map: &Map) -> Result<Stores, StartError> {
 pub fn shared_store(settings: &Settings, map: &Map) -> Result<Option<SharedStore>, StartError> {
     let Some(location) = settings.archiving.store.clone() else { return Ok(None) };
     let id_life = if location.contains("://") { BUCKET_ID_LIFE } else { Duration::ZERO };
-    let store =
-        ObjectStore::on_demand(location.clone()).and_then(|it| with_inherited(it, &location));
+    let store = ObjectStore::on_demand(location.clone())
+        .and_then(|own| Inherited::of(map).store().added_to(own, &location));
     let store = store.map_err(StartError::storage)?;
     let shared = SharedStore::new(store, map.charter().to_string(), settings.kernel.clone());
     store_id(map).into_iter().for_each(|id| shared.expect(id));
@@ -228,20 +228,19 @@ fn prepare_store(
     Ok(id)
 }
 
-/// Sees that the store has a note of each snapshot and revocation. A few nodes are enough, and those of the first kernel archive anyway.
+/// Sees that the store has its [small files](StoreNotes). A few nodes are enough, and those of the first kernel archive anyway.
 async fn keep_notes(api: Arc<ApiState>, shared: SharedStore) {
-    let mut archived = (Archived::default(), SavedRevocations::default());
+    let mut notes = StoreNotes::default();
     loop {
         sleep(ROUND).await;
-        let (map, root) = (api.control.map(), shared.root());
+        let (map, shared, api) = (api.control.map(), shared.clone(), Arc::clone(&api));
         if map.group(KernelId(0)).is_some_and(|it| it.holds(api.me)) {
-            // What fails is tried again.
             let round = spawn_blocking(move || {
-                _ = (archived.0.complete(&map, &root), archived.1.complete(&map, &root));
-                archived
+                notes.round(&shared, &map, || own_whereabouts(&api));
+                notes
             });
             let Ok(returned) = round.await else { return };
-            archived = returned;
+            notes = returned;
         }
     }
 }

@@ -52,6 +52,7 @@ mod server;
 mod settings;
 mod snapshot_notes;
 mod stderr;
+mod store_notes;
 mod stored_revocations;
 mod succession;
 mod tail_sending;

@@ -86,6 +86,11 @@ pub fn decode((_, note): (&str, &Bytes)) -> Option<SnapshotCut> {
     postcard::from_bytes(note).ok()
 }
 
+/// The name and content of the description that goes with a note.
+pub fn file_of(note: (&str, &Bytes)) -> Option<(String, Bytes)> {
+    decode(note).map(|it| (SnapshotCut::file_name(&it.id), it.description().into()))
+}
+
 /// The notes for the latest snapshots of an export, which leave half of the list for new ones.
 /// What cannot be read does not prevent a restore.
 pub fn restored(export: &Export, store: &dyn Store) -> Vec<Fact> {

@@ -28,8 +28,7 @@ impl SavedRevocations {
         if self.version == map.version() {
             return Ok(());
         }
-        let files = Revoked::all(map).map(|(revoked, at_ms)| file_of(&revoked, at_ms));
-        let new = Vec::from_iter(files.filter(|(name, _)| !self.names.contains(name)));
+        let new = Vec::from_iter(files_of(map).filter(|(name, _)| !self.names.contains(name)));
         if !new.is_empty() {
             self.names.extend(store.list(FOLDER)?);
         }
@@ -48,6 +47,11 @@ impl SavedRevocations {
 pub fn save(store: &dyn Store, revoked: &Revoked, at_ms: u64) -> Result<(), StoreError> {
     let (name, file) = file_of(revoked, at_ms);
     store.put(&name, file)
+}
+
+/// The name and content of the file for each of a map's.
+pub fn files_of(map: &Map) -> impl Iterator<Item = (String, Bytes)> {
+    Revoked::all(map).map(|(revoked, at_ms)| file_of(&revoked, at_ms))
 }
 
 fn file_of(revoked: &Revoked, at_ms: u64) -> (String, Bytes) {

@@ -47,10 +47,7 @@ pub fn store_of(first: &str, number: u32) -> String {
 
 /// The store at a place, with all that its generation inherits.
 pub fn with_inherited(own: Arc<dyn Store>, place: &str) -> Result<Arc<dyn Store>, StoreError> {
-    Ok(match first_store(place)? {
-        Some(first) => Arc::new(Heir { own, first, inheritance: OnceLock::new() }),
-        None => own,
-    })
+    Inheritance::default().added_to(own, place)
 }
 
 /// Nothing if this is the first generation's place itself.
@@ -76,14 +73,30 @@ impl Inheritance {
         self
     }
 
+    /// Like [`with_inherited`], for one who has the map. Only if this is empty is the store asked what it inherits.
+    pub fn added_to(&self, own: Arc<dyn Store>, place: &str) -> Result<Arc<dyn Store>, StoreError> {
+        let inheritance = if self.0.is_empty() { OnceLock::new() } else { self.clone().into() };
+        Ok(match first_store(place)? {
+            Some(first) => Arc::new(Heir { own, first, inheritance }),
+            None => own,
+        })
+    }
+
+    /// The name and content of its file, unless it needs none.
+    pub fn file(&self) -> Option<(String, Bytes)> {
+        (!self.0.is_empty()).then(|| (FILE.into(), envelope::wrap_json(self)))
+    }
+
     /// Notes it at its generation's place, before that is [claimed](SharedStore::claim). Fails while the store that it inherits
     /// from is not there, since an empty mount point must not become the cluster's store.
     pub fn write(&self, place: &str) -> Result<(), StoreError> {
-        let (Some(first), false) = (first_store(place)?, self.0.is_empty()) else { return Ok(()) };
+        let Some((first, (name, file))) = first_store(place)?.zip(self.file()) else {
+            return Ok(());
+        };
         if let Some((ancestor, id)) = self.0.iter().find_map(|it| Some((it, it.id.as_ref()?))) {
             shared::check_id(&*first, &ancestor.path(shared::ID), id)?;
         }
-        ObjectStore::create(place)?.put_new(FILE, envelope::wrap_json(self)).map(drop)
+        ObjectStore::create(place)?.put_new(&name, file).map(drop)
     }
 }
 
@@ -112,12 +125,11 @@ fn in_kernel(path: &str) -> Option<(KernelId, &str)> {
 }
 
 impl Heir {
-    /// A store that is not claimed yet has none.
+    /// A store that is not claimed yet has none. If the file is damaged, the old history is a gap, and the rest can be read.
     fn ancestors(&self) -> Result<&[Ancestor], StoreError> {
         if self.inheritance.get().is_none() && SharedStore::is_in(&*self.own)? {
-            let damaged = |damage| StoreError::Failed(format!("{FILE} is damaged: {damage}"));
-            let read = self.own.get(FILE)?.map(|it| envelope::unwrap_json(&it).map_err(damaged));
-            _ = self.inheritance.set(read.transpose()?.unwrap_or_default());
+            let read = self.own.get(FILE)?.and_then(|it| envelope::unwrap_json(&it).ok());
+            _ = self.inheritance.set(read.unwrap_or_default());
         }
         Ok(self.inheritance.get().map_or(&[], |it| &it.0))
     }
@@ -206,10 +218,16 @@ fn a_generation_reads_what_each_before_it_has_passed_on_and_nothing_that_was_giv
     assert!(second.write(&place(1)).is_err(), "it inherits from an empty place");
     open(0, &[1, 2, 3, 4]).put(shared::ID, "id".into()).unwrap();
     open(1, &[3, 5]);
-    second.passed_on((1, None), vec![BatchIndex(4)]).write(&place(2)).unwrap();
+    let known = second.passed_on((1, None), vec![BatchIndex(4)]);
+    known.write(&place(2)).unwrap();
     let (third, landmarks) = (open(2, &[6]), "kernels/0/checkpoints");
     assert_eq!(third.list(landmarks).unwrap(), [1, 2, 3, 6].map(name));
     assert_eq!(third.list_after(landmarks, &name(1)).unwrap(), [2, 3, 6].map(name));
     let writers = (1..=6).map(|it| third.get(&name(it)).unwrap().map_or('-', |it| it[0].into()));
     assert_eq!(String::from_iter(writers), "001--2");
+
+    third.put(FILE, "rot".into()).unwrap();
+    assert_eq!(open(2, &[]).list(landmarks).unwrap(), [name(6)]);
+    let of_node = known.added_to(open(2, &[]), &place(2)).unwrap();
+    assert_eq!(of_node.list(landmarks).unwrap(), [1, 2, 3, 6].map(name));
 }

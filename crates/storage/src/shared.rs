@@ -25,6 +25,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crank_kernel::{Hash, KernelId, Settings, Time};
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::landmark;
@@ -72,6 +73,9 @@ struct OwnerFile {
 impl SharedStore {
     /// The name of the file that says whose it is.
     pub const OWNER: &str = OWNER;
+
+    /// The name of the file that holds its id.
+    pub const ID: &str = ID;
 
     /// The store that a cluster is to write. Nothing is asked of it yet, for it may be out of reach.
     pub fn new(store: Arc<dyn Store>, cluster: String, settings: Settings) -> Self {
@@ -150,6 +154,20 @@ impl SharedStore {
     pub fn confirm(&self) -> Result<(), StoreError> {
         self.check()?;
         self.name_owner()
+    }
+
+    /// Says again whose it is, if that file is lost or damaged, and tells whether it was. One that is intact stays,
+    /// whoever it names, and so does any file at a place that is not known by its id.
+    pub fn mend_owner(&self) -> Result<bool, StoreError> {
+        let is_damaged = |file: Bytes| {
+            envelope::check_format(&file).is_ok()
+                && envelope::unwrap_json::<IgnoredAny>(&file).is_err()
+        };
+        let is_due = self.id().is_some() && self.root().get(OWNER)?.is_none_or(is_damaged);
+        if is_due {
+            self.root().put(OWNER, self.owner.encode())?;
+        }
+        Ok(is_due)
     }
 
     /// Fails unless a kernel's folder is the one in which its history was begun. It may lie on a mount of its own.

@@ -22,7 +22,7 @@ use crank_control::Map;
 use crank_kernel::{Generation, Hash, Optimize};
 use crank_node::NodeId;
 use crank_redo::ClientRecord;
-use crank_storage::{Heeds, Store, Whereabouts, with_inherited};
+use crank_storage::{Heeds, Store, Whereabouts};
 use tokio::runtime::Runtime;
 
 use self::dead::Dead;
@@ -133,6 +133,7 @@ impl Options {
             if self.accept.is_none() {
                 return planned.write().map(|it| self.show(&planned, &it, report));
             }
+            self.check_accepted(proposal)?;
             let export = Arc::new(create_privately(destination)?);
             whereabouts.iter().try_for_each(|it| it.write(&*export))?;
             let written = recovery.write(export.clone())?;
@@ -191,7 +192,7 @@ impl Options {
             );
             // A seal cannot be taken back, so whatever can fail must do so while the other kernels serve.
             let found = Found { phase: "before the seal: ", ..self.find_in(members, dead)? };
-            self.with_recovery(found, |it| it.write().map(drop))?;
+            self.with_recovery(found, |it| self.check_accepted(&it.write()?.proposal))?;
         }
         eprintln!("sealing every node: the cluster serves nothing until a recovery is accepted");
         members.seal()
@@ -220,8 +221,9 @@ impl Options {
         let sent_report = |hash| members.report_of(generation_of(hash));
         if self.accept.map(sent_report).transpose()?.flatten().is_none() {
             self.with_recovery(found, |planned| {
-                let (hash, is_accepted) = (planned.proposal.hash(), self.accept.is_some());
                 let written = planned.write()?;
+                self.check_accepted(&written.proposal)?;
+                let (hash, is_accepted) = (written.proposal.hash(), self.accept.is_some());
                 if !is_accepted {
                     self.show(&planned, &written, report);
                 }
@@ -298,7 +300,7 @@ impl Options {
             found.origins.push(("the nodes".into(), Box::new(members.origin())));
             found.maps.extend(members.maps().cloned());
             for place in members.stores() {
-                match open_store(place) {
+                match open_store(place, members.map()) {
                     Ok(store) if store.cluster() == members.map().charter().to_string() => {
                         found.add_snapshots(&store.root())?;
                         found.stores.push(store.clone());
@@ -322,7 +324,16 @@ impl Options {
         Ok(found)
     }
 
-    /// Works out the recovery. Fails if the hash of another was accepted.
+    /// Fails if the hash of another report was accepted.
+    fn check_accepted(&self, proposal: &Proposal) -> Result<()> {
+        ensure!(
+            self.accept.is_none_or(|it| it == proposal.hash()),
+            "that is not the hash of this recovery's report; run it without --accept, and read the report"
+        );
+        Ok(())
+    }
+
+    /// Works out the recovery.
     fn with_recovery(
         &self,
         found: Found,
@@ -357,10 +368,6 @@ impl Options {
             (&self.dead_nodes, promotion.as_ref()),
             (&snapshots.1, &warnings),
         );
-        ensure!(
-            self.accept.is_none_or(|it| it == proposal.hash()),
-            "that is not the hash of this recovery's report; run it without --accept, and read the report"
-        );
         then(Planned { recovery, proposal, snapshots, keepers, phase, took: began.elapsed() })
     }
 }
@@ -377,7 +384,11 @@ impl Planned<'_> {
             Some(keepers) => self.recovery.write_for(keepers, export.clone()),
             None => self.recovery.write(export.clone()).map(|it| (it, Vec::new())),
         })?;
-        let proposal = self.proposal.with_warnings(&written.short);
+        // The nodes keep each result until one is accepted, and tell them apart by their hashes. An export is written anew.
+        let proposal = match self.keepers {
+            Some(_) => self.proposal.bound_to(&written.short),
+            None => self.proposal.with_warnings(&written.short),
+        };
         export.put(crank_server::REPORT, proposal.json(true).to_string().into())?;
         Ok(Written { export, proposal, kept, took: began.elapsed(), _folder: folder })
     }
@@ -445,6 +456,7 @@ fn from_checkpoints(progress: &Progress) -> String {
     }
 }
 
-fn open_store(place: &str) -> Result<SharedStore> {
-    Ok(SharedStore::open(with_inherited(Arc::new(ObjectStore::open(place)?), place)?)?)
+fn open_store(place: &str, map: &Map) -> Result<SharedStore> {
+    let own = Arc::new(ObjectStore::open(place)?);
+    Ok(SharedStore::open(crank_server::Inherited::of(map).store().added_to(own, place)?)?)
 }

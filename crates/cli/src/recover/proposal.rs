@@ -104,6 +104,16 @@ impl Proposal {
         Self { hash: self.hash, json, words: lines.0 }
     }
 
+    /// The same with a hash that covers these warnings too, so that to accept it is to accept no other gaps.
+    pub fn bound_to(&self, gaps: &[String]) -> Self {
+        let mut bound = self.with_warnings(gaps);
+        if !gaps.is_empty() {
+            bound.hash = Hash::of(json!([self.hash.to_string(), gaps]).to_string().as_bytes());
+            bound.json["hash"] = bound.hash.to_string().into();
+        }
+        bound
+    }
+
     pub fn hash(&self) -> Hash {
         self.hash
     }

@@ -259,3 +259,57 @@ fn the_control_plane_serves_though_a_node_dies_in_the_install() {
     crank(&cluster, &["nodes", "lost", "2"]);
     cluster.wait_for("the control plane", |it| it.describe().ok()?.control?.leader).unwrap();
 }
+
+#[test]
+fn a_run_whose_source_has_gained_old_history_is_not_taken_for_the_one_before() {
+    let mut cluster = setup(3, 1).start().unwrap();
+    make_history(&cluster);
+    make_history(&cluster);
+    let (export, survivor) = (path(&cluster, "old"), cluster.node(3).data_dir.clone());
+    passes(&cluster, &["history", "export", &export]);
+    damage_first_segment(&mut cluster, &survivor);
+    lose_all_disks_but_the_third(&mut cluster);
+    let segment = first_segment(Path::new(&export)).unwrap();
+    let intact = fs::read(&segment).unwrap();
+    fs::write(&segment, "half a copy").unwrap();
+    let first = try_to_recover(&cluster, &["--from", &export]).unwrap();
+    assert!(first["warnings"].to_string().contains("have no copy"), "{first}");
+
+    fs::write(&segment, intact).unwrap();
+    recover(&mut cluster, &["--from", &export]);
+    cluster.audit(&cluster.folder().join("export")).unwrap();
+}
+
+#[test]
+fn nodes_write_the_small_files_of_their_store_again() {
+    let store = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let place = store.path().to_str().unwrap();
+    let mut cluster = setup(3, 1).flags(["--archive", place]).start().unwrap();
+    make_history(&cluster);
+    lose_all_disks_but_the_third(&mut cluster);
+    recover(&mut cluster, &[]);
+    crank(&cluster, &["snapshot"]);
+    let own = store.path().join("generation-1");
+    let described = |_: &Cluster| {
+        let mut files = fs::read_dir(own.join("snapshots")).ok()?.flatten().map(|it| it.path());
+        files.find(|it| it.extension().is_some_and(|it| it == "json"))
+    };
+    let mut files = vec![cluster.wait_for("the snapshot's description", described).unwrap()];
+    files.extend(["inheritance.json", "archive.json", "whereabouts.json"].map(|it| own.join(it)));
+    let read = || files.iter().map(|it| fs::read(it).ok()).collect::<Option<Vec<_>>>();
+    let intact = cluster.wait_for("the files", |_| read()).unwrap();
+    let are_back = |_: &Cluster| read().filter(|it| *it == intact);
+
+    files.iter().for_each(|it| fs::write(it, "rot").unwrap());
+    cluster.wait_for("the damaged files to be mended", are_back).unwrap();
+    files.iter().for_each(|it| fs::remove_file(it).unwrap());
+    cluster.wait_for("the lost files to be back", are_back).unwrap();
+
+    // With no node to mend it, a reader must not take the generation before for the last.
+    cluster.kill(&cluster.running()).unwrap();
+    fs::remove_file(own.join("archive.json")).unwrap();
+    let last = path(&cluster, "last");
+    let ran = cluster.crank().args(["recover", "--from", place, "--to", &last]).output().unwrap();
+    let words = String::from_utf8_lossy(&ran.stderr);
+    assert!(!ran.status.success() && words.contains("there is no archive.json"), "{words}");
+}

@@ -3,7 +3,7 @@
 //! A landmark is a copy of a manifest, and a second name for each of its pieces that the last landmark
 //! did not have. So it costs no writing, only the room that merging would have freed.
 //!
-//! Landmarks save time and nothing else: a replay computes them all. So a rebuilt replica does not fetch
+//! On a node, landmarks only save time: a replay computes them all. So a rebuilt replica does not fetch
 //! them, a file of one that the scrub finds damaged is deleted, and one that cannot be written is done without.
 
 use std::collections::BTreeSet;

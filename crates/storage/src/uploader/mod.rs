@@ -15,6 +15,7 @@
 mod beside;
 mod beyond;
 mod former;
+mod fresh_start;
 mod sender;
 mod tail_writer;
 
@@ -31,6 +32,7 @@ use crate::{ReadError, Reader, SharedStore, Store, StoreError, Summary, mark, re
 use beside::Beside;
 pub(crate) use beside::FOLDER as BESIDE;
 use beyond::Beyond;
+use fresh_start::FreshStart;
 use sender::SharedProgress;
 pub use sender::TailSender;
 use tail_writer::TailWriter;
@@ -69,6 +71,7 @@ pub struct Uploader {
     /// The segments here that are not known to be history, and that the store does not have.
     unmatched: BTreeSet<Span>,
     beyond: Beyond,
+    fresh_start: FreshStart,
     /// The first batch that the store has lost and this disk has pruned, and how many rounds ago that was found.
     lost: Option<(BatchIndex, u32)>,
     /// Rounds since `stored` moved, or since the store last failed.
@@ -151,6 +154,7 @@ impl Uploader {
             compared: Vec::new(),
             unmatched: BTreeSet::new(),
             beyond: Beyond::default(),
+            fresh_start: FreshStart::default(),
             lost: None,
             still: 0,
             is_carrying: false,
@@ -218,12 +222,16 @@ impl Uploader {
         let next = self.reached().next();
         let is_lacking = next <= kept.checkpoint.batch && !spans.iter().any(|it| it.contains(next));
         let is_held_up = is_lacking && self.still > GAP_ROUNDS;
+        let mut is_past_gap = self.lost.is_some() && self.reached() == kept.checkpoint.batch;
         if is_held_up {
             self.carry_beyond(leads, &kept, &spans, &spares)?;
-            let has_checkpoint = self.beyond.sent.iter().any(|it| it.last == kept.checkpoint.batch);
-            if has_checkpoint && self.still.is_multiple_of(TAIL_ROUNDS) {
+            is_past_gap = self.beyond.sent.iter().any(|it| it.last == kept.checkpoint.batch);
+            if is_past_gap && self.still.is_multiple_of(TAIL_ROUNDS) {
                 self.carry_tail(leads, &kept, tail)?;
             }
+        }
+        if is_past_gap && leads {
+            self.carry_fresh_start(&kept)?;
         }
         // This comes last, so that the archive deletes just after it.
         self.compared = self.compare_due(&kept, &spans, &spares)?;
@@ -267,7 +275,7 @@ impl Uploader {
             tail::create(&*self.store, 0)?;
             (self.stored, self.lost) = (Some(Default::default()), None);
             self.unmatched.clear();
-            self.beyond = Beyond::default();
+            (self.beyond, self.fresh_start, self.pieces) = Default::default();
         }
         for _ in 0..SEGMENTS_A_ROUND {
             let next = self.reached().next();
@@ -516,15 +524,24 @@ impl Uploader {
         {
             self.pieces.extend(last.pieces());
         }
-        for id in manifest.pieces() {
-            if !self.pieces.contains(&id) {
-                let Some(piece) = self.local.file(&id.name())? else { return Ok(()) };
-                self.store.put_new(&id.name(), piece)?;
-                self.pieces.insert(id);
-            }
-        }
-        self.store.put_new(&landmark::name(batch), file)?;
-        self.pieces = manifest.pieces().collect();
-        Ok(())
+        send_landmark((&self.local, &*self.store), &manifest, &mut self.pieces).map(drop)
     }
+}
+
+/// Makes a checkpoint a landmark in a store that has these pieces already. Says whether all the others were to be had.
+fn send_landmark(
+    (local, store): (&Reader, &dyn Store),
+    manifest: &Manifest,
+    sent: &mut BTreeSet<PieceId>,
+) -> Result<bool> {
+    for id in manifest.pieces() {
+        if !sent.contains(&id) {
+            let Some(piece) = local.file(&id.name())? else { return Ok(false) };
+            store.put_new(&id.name(), piece)?;
+            sent.insert(id);
+        }
+    }
+    store.put_new(&landmark::name(manifest.checkpoint.batch), manifest.encode())?;
+    *sent = manifest.pieces().collect();
+    Ok(true)
 }

@@ -3,10 +3,12 @@
 use bytes::Bytes;
 use crank_kernel::{BatchIndex, Hash};
 use crank_node::archive::Order;
+use crank_storage::checkpoint::Manifest;
 use crank_storage::segment::Segment;
 use crank_storage::{Store, Summary, UploaderError};
 
 use crate::group::{KERNEL, SCRIPT};
+use crate::script::{SANDBOX, settings};
 use crate::shared::{Depot, store_another_past};
 
 /// Loses batches 5 to 8 of 20, and returns their file.
@@ -123,4 +125,67 @@ fn a_segment_beyond_a_gap_that_the_store_loses_is_sent_again_before_it_is_pruned
     depot.keep_until(60);
     assert!(many_rounds(&mut depot).is_err());
     assert_eq!((depot.stored("history").len(), depot.group.files(0, "history").len()), (14, 2));
+}
+
+/// Throws away all landmarks, as if none had been made.
+fn drop_landmarks(depot: &Depot) {
+    for name in depot.group.files(0, "checkpoints") {
+        depot.group.members[0].disk.delete(&name).unwrap();
+    }
+}
+
+fn lose_the_store(depot: &Depot) {
+    for name in ["history", "checkpoints", "pieces"].iter().flat_map(|it| depot.stored(it)) {
+        depot.shared.kernel(KERNEL).delete(&name).unwrap();
+    }
+}
+
+/// The batches of the store's checkpoints, each of which must load.
+fn stored_checkpoints(depot: &Depot) -> Vec<u64> {
+    let store = depot.shared.kernel(KERNEL);
+    let load = |name: &String| {
+        let manifest = Manifest::decode(KERNEL, &store.get(name).unwrap().unwrap()).unwrap();
+        manifest.restore(&settings(1), &SANDBOX, &|id| store.get(&id.name())).unwrap();
+        manifest.checkpoint.batch.0
+    };
+    depot.stored("checkpoints").iter().map(load).collect()
+}
+
+#[test]
+fn the_store_gets_one_checkpoint_after_a_segment_that_was_never_sent() {
+    let (mut depot, ..) = lose_a_segment(1);
+    for batch in [20, 60] {
+        depot.keep_until(batch);
+        drop_landmarks(&depot);
+        assert!(many_rounds(&mut depot).is_err());
+        assert_eq!(stored_checkpoints(&depot), [20]);
+    }
+}
+
+#[test]
+fn a_replaced_store_gets_one_checkpoint() {
+    let mut depot = Depot::new(1);
+    depot.keep_until(40);
+    many_rounds(&mut depot).unwrap();
+    lose_the_store(&depot);
+    depot.uploaders[0] = depot.uploader(0);
+    for batch in [40, 60] {
+        depot.keep_until(batch);
+        drop_landmarks(&depot);
+        assert!(matches!(many_rounds(&mut depot), Err(UploaderError::Lost(BatchIndex(1)))));
+        assert_eq!(stored_checkpoints(&depot), [40]);
+    }
+}
+
+#[test]
+fn a_store_that_is_replaced_before_the_restart_gets_the_old_pieces_of_its_checkpoint() {
+    let mut depot = Depot::new(1);
+    depot.keep_until(40);
+    many_rounds(&mut depot).unwrap();
+    lose_the_store(&depot);
+    depot.keep_until(44);
+    let _ = depot.round(0, true);
+    depot.uploaders[0] = depot.uploader(0);
+    assert!(many_rounds(&mut depot).is_err());
+    assert_eq!(stored_checkpoints(&depot), [44]);
 }
