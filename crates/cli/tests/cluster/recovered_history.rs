@@ -288,7 +288,7 @@ fn nodes_write_the_small_files_of_their_store_again() {
     make_history(&cluster);
     lose_all_disks_but_the_third(&mut cluster);
     recover(&mut cluster, &[]);
-    crank(&cluster, &["snapshot"]);
+    crank(&cluster, &["snapshot", &path(&cluster, "snapshot")]);
     let own = store.path().join("generation-1");
     let described = |_: &Cluster| {
         let mut files = fs::read_dir(own.join("snapshots")).ok()?.flatten().map(|it| it.path());
