@@ -185,6 +185,7 @@ fn a_store_that_is_replaced_before_the_restart_gets_the_old_pieces_of_its_checkp
     lose_the_store(&depot);
     depot.keep_until(44);
     let _ = depot.round(0, true);
+    drop_landmarks(&depot);
     depot.uploaders[0] = depot.uploader(0);
     assert!(many_rounds(&mut depot).is_err());
     assert_eq!(stored_checkpoints(&depot), [44]);
