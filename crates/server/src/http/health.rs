@@ -212,7 +212,8 @@ impl<'a> Health<'a> {
                 "take the switch back with `crank sites switch {origin} --no-wait`, and to go on without site {name}: crank sites lost {name}"
             ),
             None => "neither site can go on alone, so mend the link, or bring the other back. Only if \
-                     all machines of one site are gone for good, name that site to `crank recover --dead`"
+                     all machines of one site are gone for good, name that site to `crank recover --dead`; \
+                     if most are, name those nodes"
                 .to_owned(),
         }
     }
