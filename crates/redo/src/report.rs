@@ -187,7 +187,8 @@ impl Report {
         differing.extend(differing_from_before((survivors, cut), others, &mut seen));
         let mut lost = Vec::from_iter(lost.iter().filter_map(|tag| seen.remove(tag)));
         lost.sort_by_key(|it| it.time);
-        let in_doubt = in_doubt((survivors, cut), script, pass);
+        let touched = touched(cut, pass);
+        let in_doubt = in_doubt((survivors, cut), script, (pass, &touched));
         Ok(Self {
             hash: Hash::default(),
             kernels: kernels.collect(),
@@ -195,7 +196,7 @@ impl Report {
             added: script.added.len(),
             changed,
             differing,
-            tasks_in_doubt: tasks_in_doubt(cut, &in_doubt),
+            tasks_in_doubt: tasks_in_doubt(cut, touched, &in_doubt),
             in_doubt,
             lost,
             calls: calls.filter_map(OutsideCall::of).collect(),
@@ -321,15 +322,14 @@ fn identify(
 fn in_doubt(
     (survivors, cut): (&dyn Survivors, &Cut),
     script: &Script,
-    pass: &Pass,
+    (pass, touched): (&Pass, &FxHashSet<u32>),
 ) -> Vec<Changed> {
     let scripted: BTreeMap<_, _> =
         script.requests().filter(|it| it.first.is_none()).map(|it| (it.id, it)).collect();
-    let visitors = FxHashSet::from_iter(tasks_at_losses(cut).map(|it| it.request.digest_start()));
     let of_kernel = |run: &FirstRun| {
         let mut finder = Finder::new(survivors, run);
         let is_touched =
-            |it: &RequestId| cut.may_have_lost(run.id) || visitors.contains(&it.key.start());
+            |it: &RequestId| cut.may_have_lost(run.id) || touched.contains(&it.key.start());
         let open = Vec::from_iter(run.open.iter().copied().filter(is_touched));
         let old = open.partition_point(|it| it.batch <= run.floor).saturating_sub(OLD_CALLS_MAX);
         Vec::from_iter(open.iter().enumerate().map(
@@ -349,16 +349,20 @@ fn in_doubt(
     cut.runs().par_iter().flat_map_iter(of_kernel).collect()
 }
 
-/// Those that a kernel has at its last batch, if it may have lost later ones.
-fn tasks_at_losses(cut: &Cut) -> impl Iterator<Item = &CausedTask> {
-    cut.runs().iter().filter(|run| cut.may_have_lost(run.id)).flat_map(|run| &run.tasks)
+/// The requests that lost batches may have run further, by the starts of their keys' digests: a kernel that may have lost some has
+/// a task of theirs at its last batch, or has had work for them since.
+fn touched(cut: &Cut, pass: &Pass) -> FxHashSet<u32> {
+    let lossy = cut.runs().iter().filter(|run| cut.may_have_lost(run.id));
+    let waiting = lossy.flat_map(|run| &run.tasks).map(|it| it.request);
+    waiting.chain(pass.requests_at_losses()).map(RequestTag::digest_start).collect()
 }
 
-/// Those of them that no listed request stands for.
-fn tasks_in_doubt(cut: &Cut, listed: &[Changed]) -> Vec<CausedTask> {
-    let listed = FxHashSet::from_iter(listed.iter().map(|it| it.request.key.start()));
-    let others = tasks_at_losses(cut).filter(|it| !listed.contains(&it.request.digest_start()));
-    let mut tasks = Vec::from_iter(others.cloned());
+/// The tasks of those of them that are not listed themselves.
+fn tasks_in_doubt(cut: &Cut, mut touched: FxHashSet<u32>, listed: &[Changed]) -> Vec<CausedTask> {
+    listed.iter().for_each(|it| _ = touched.remove(&it.request.key.start()));
+    let all = cut.runs().iter().flat_map(|run| &run.tasks);
+    let mut tasks =
+        Vec::from_iter(all.filter(|it| touched.contains(&it.request.digest_start())).cloned());
     tasks.sort_unstable();
     tasks
 }

@@ -156,7 +156,7 @@ impl State {
             let handler = handler(open_start(&task.start)?.envelope);
             Ok(CausedTask { request: task.origin.account.tag(), handler })
         };
-        self.tasks.values().map(describe).collect()
+        self.tasks.values().map(|it| describe(it)).collect()
     }
 
     fn list_transaction(&self, record: &Record, envelope: Envelope<'_>) -> ListedTask {

@@ -248,6 +248,21 @@ fn a_task_that_a_message_or_a_timer_has_begun_is_listed_if_lost_batches_may_have
     }
 }
 
+#[test]
+fn a_request_of_an_intact_kernel_is_listed_if_only_lost_batches_have_had_its_call() {
+    let (mut cluster, [near, far]) = puppets();
+    cluster.begin(&far, &[Sleep(10), Call(near, vec![Random]), Sleep(100_000)]);
+    let bystander = cluster.id_on(1, "puppet", "bystander");
+    cluster.begin(&bystander, &[Sleep(100_000)]);
+    cluster.drain();
+    let survive = cluster.members[0].log.len();
+    cluster.pass_time(20);
+    cluster.drain();
+    let report = Logs::losing(&cluster, survive).recover().1;
+    let listed = report.in_doubt.iter().map(|it| &it.call.as_ref().unwrap().0.id);
+    assert_eq!(Vec::from_iter(listed), [&far], "{report:?}");
+}
+
 /// Its first time lies before its deadline, so it must not go by that once the deadline has passed.
 #[test]
 fn a_transfer_whose_funds_are_lost_gives_up_at_its_deadline() {

@@ -104,6 +104,11 @@ impl Pass {
         self.results[kernel.0 as usize].effects.len()
     }
 
+    /// The requests for which it has run something on the kernels that may have lost batches.
+    pub fn requests_at_losses(&self) -> impl Iterator<Item = RequestTag> {
+        self.lossy.iter().flat_map(|it| self.results[it.0 as usize].observed.requests())
+    }
+
     /// The dead letters and stalled tasks of the kernels that may have lost batches.
     pub fn incidents(&self) -> impl Iterator<Item = (RequestTag, u64)> {
         self.lossy.iter().flat_map(|it| &self.results[it.0 as usize].incidents).copied()
