@@ -8,7 +8,7 @@
 4. After the work on speed: what is left of each gap, with `627c58c1` on the same machines?
 5. With [kernels that bound their fences](kernels-bound-their-fences.md) and [no reservations](reservations.md): do reads still halve saturation, and how long does a recovery stop healthy kernels beside a long history?
 
-There were two visits to 320 machines of two cores, with 64 kernels of five replicas, TLS, tokens, default flags and eight generators. All are single runs of quick builds. [The manual](../docs/performance.md#320-small-machines) has the second one's results.
+There were three visits to 320 machines of two cores, with 64 kernels of five replicas, TLS, tokens, default flags and eight generators. All are single runs of quick builds. [The manual](../docs/performance.md#320-small-machines) has the second one's results, and [the third](#the-third-visit) answers the last question.
 
 - **Before** is `1b38cdb1`. **After** is `58885b68`, on other machines, followed there by `627c58c1`.
 - Both sets of hosts were noisy: they took 0.25 to 0.3 cores from the median follower, and 0.7 or more from a tenth. The p99 follows that from second to second, so **the peak's figures of the two visits cannot be compared.**
@@ -59,7 +59,32 @@ None was measured alone at full size.
 | [Rounds in passing](rounds-in-passing.md) | A third fewer switches of threads. **No CPU or latency shows at full size:** the same 0.33 cores on a follower | One machine |
 | [Returns and starts](returns-and-starts.md) | A third's return from 5 s to 406 ms, and a power cut from 30 s to 10 | Both visits |
 
+## The third visit
+
+A quick build of `e84251c1`, in single runs with the reports of all eight generators. **These hosts were quieter, and `627c58c1` did not run on them,** so the gains over the second visit are not the code's alone. The books were right after every load.
+
+| Load | Result |
+|---|---|
+| The peak | p50 11.9 ms, a usual p99 of 39 to 41, and 499 in the first second. None was given up |
+| Busy firms are read as often as they trade | The p99 of reads was 283 ms, and that of trades 48 |
+| 750,000 offered, a tenth of them reads | 657,519 settled a second, and none was left without an answer. Single attempts had a p99 of 394 ms, and 429s of 43 |
+| 900,000 with no reads | 860,574 settled a second. 5,159 had no known outcome |
+| Thin funds | **67,924 settled a second, the fewest yet.** 516,193 were refused, and 3,751 had no known outcome |
+| Moving firms | 125,339 settled a second, with a p99 of 4 s. 35,475 were refused |
+
+A recovery followed, with three of one kernel's five disks lost, about 3,600,000 contracts and 18,000,000 trades in the history. It ran on a machine of eight cores, and held 8.3 GB. No answer changed, 11 requests were in doubt, and all 317 nodes served afterwards.
+
+| Phase | Seconds |
+|---|---|
+| The trial, before the seal | 59 |
+| Sealed: reading; running; writing and loading; sending 6,848 files | 15; 19; 26; 45 |
+| `--accept` | 14 |
+
+So healthy kernels stood still for about two minutes, against a target of 30 s. The first try [failed at the seal](bugs/recovery-fails-at-the-seal-after-a-slow-probe.md).
+
 ## What stands in the way
+
+As of the second visit. The third has narrowed the gap at saturation, and ended a recovery.
 
 | Load | The measurement |
 |---|---|

@@ -40,5 +40,5 @@ Single runs in the simulator, with 64 kernels and a closed loop. Few kernels cou
 
 ## What it costs
 
-Reads of split and of busy actors are slower under load, since their rounds now fit a budget that all homes share. It has not been measured on many machines.
+Reads of split and of busy actors are slower under load, since their rounds now fit a budget that all homes share. [On 320 machines](full-size-runs.md#the-third-visit) reads cost far less of the saturation than before, and are no quicker.
 A home still pays for its slowest root's whole batch. To end that, it would have to keep its state at the fence and run on.

@@ -969,6 +969,7 @@ Each says whether it is open.
 - [large-callee-never-ends](large-callee-never-ends.md): A large callee never ended.
 - [large-slow-calls-are-given-up](large-slow-calls-are-given-up.md): Large, slow calls were given up.
 - [late-funds-pay-a-waiter](late-funds-pay-a-waiter.md): Funds that came after the deadline paid a waiter.
+- [late-funds-without-a-history](late-funds-without-a-history.md): Late funds paid a change whose home had kept no history.
 - [late-message-overtakes-whole-redo](late-message-overtakes-whole-redo.md): A late message was delivered first in a redo.
 - [late-transfer-is-undone-though-never-made](late-transfer-is-undone-though-never-made.md): A refused transfer ran backwards.
 - [later-event-and-reply-pass-a-commit](later-event-and-reply-pass-a-commit.md): An event or a reply passed that of a confirmed request.
@@ -1028,6 +1029,7 @@ Each says whether it is open.
 - [recovery-drops-a-forward](recovery-drops-a-forward.md): A recovery erased a request that forwarded to its own actor.
 - [recovery-drops-the-standbys](recovery-drops-the-standbys.md): A recovery dropped the standbys and their bound.
 - [recovery-during-deploy-revokes](recovery-during-deploy-revokes.md): A recovery revoked requests that had run during a deploy.
+- [recovery-fails-at-the-seal-after-a-slow-probe](recovery-fails-at-the-seal-after-a-slow-probe.md): A recovery fails at the seal if a node has missed one probe.
 - [recovery-fills-the-disks-it-installs-on](recovery-fills-the-disks-it-installs-on.md): A recovery fills the disks that it installs on.
 - [recovery-forgets-a-close](recovery-forgets-a-close.md): A recovery forgot a close that its survivor had missed.
 - [recovery-gives-kernels-to-unknown-nodes](recovery-gives-kernels-to-unknown-nodes.md): A recovery gave kernels to nodes that it had not asked.
@@ -1042,12 +1044,15 @@ Each says whether it is open.
 - [recovery-revokes-a-long-waiter](recovery-revokes-a-long-waiter.md): A redo refused a request for the age of its key.
 - [recovery-revokes-a-trade-at-a-paused-firm](recovery-revokes-a-trade-at-a-paused-firm.md): A redo refused a request at a paused vat.
 - [recovery-sets-the-good-copy-aside](recovery-sets-the-good-copy-aside.md): A recovery set the only good copy of a segment aside.
+- [redo-fails-a-caller-whose-lost-callee-succeeds](redo-fails-a-caller-whose-lost-callee-succeeds.md): A redo fails a caller whose lost callee now succeeds.
 - [redo-revokes-one-in-a-thousand](redo-revokes-one-in-a-thousand.md): A redo revokes a request without need in one story of a thousand.
 - [redo-runs-old-requests-on-later-code](redo-runs-old-requests-on-later-code.md): Requests were redone on a later release.
 - [refusal-older-than-the-reads-before-it](refusal-older-than-the-reads-before-it.md): A transaction sees a payment, and is then refused that money.
+- [refused-behind-an-ended-place](refused-behind-an-ended-place.md): A waiter was refused for an older one that was never made.
 - [refused-request-leaves-a-note-for-the-next](refused-request-leaves-a-note-for-the-next.md): A refused request left a note for the next transaction, and replicas disagreed.
 - [rehearsal-while-serving](rehearsal-while-serving.md): A rehearsal on snapshots of a busy cluster failed, and blamed the cluster.
 - [repair-dropped-but-incident-closed](repair-dropped-but-incident-closed.md): A recovery dropped a repair, but closed its incident.
+- [replaced-store-has-no-checkpoint](replaced-store-has-no-checkpoint.md): A replaced store could not be restored from.
 - [request-that-wrote-nothing-now-charges-unlisted](request-that-wrote-nothing-now-charges-unlisted.md): After a recovery, a request that had written nothing changes a field unlisted.
 - [reservation-kept-behind-a-dead-kernel](reservation-kept-behind-a-dead-kernel.md): A root kept its reservation while it waited behind a dead kernel.
 - [restart-under-load-takes-several-times-the-memory](restart-under-load-takes-several-times-the-memory.md): A restart took several times the memory.
@@ -1086,6 +1091,7 @@ Each says whether it is open.
 - [slow-calls-use-up-the-allowance](slow-calls-use-up-the-allowance.md): Slow calls used up a principal's allowance.
 - [slow-reads-make-a-kernel-unavailable](slow-reads-make-a-kernel-unavailable.md): Many slow reads make a kernel unavailable.
 - [slow-trigger-stops-the-sink](slow-trigger-stops-the-sink.md): A slow trigger stopped a sink.
+- [small-file-ruins-the-store](small-file-ruins-the-store.md): One damaged small file made the store useless, with no alert.
 - [split-home-refuses-for-a-failed-trade](split-home-refuses-for-a-failed-trade.md): A split actor refused a funded trade for one that failed.
 - [split-outlives-its-actor](split-outlives-its-actor.md): A split outlived its actor.
 - [split-reorders-messages](split-reorders-messages.md): A split actor's messages arrived out of order.
@@ -1099,9 +1105,11 @@ Each says whether it is open.
 - [stores-earlier-generations-and-closes](stores-earlier-generations-and-closes.md): Four small faults with a store's generations and closes.
 - [stray-file-stops-a-recovery](stray-file-stops-a-recovery.md): A stray file in `snapshots/` stopped a recovery.
 - [switch-cannot-be-taken-back-without-the-new-site](switch-cannot-be-taken-back-without-the-new-site.md): A switch cannot be taken back if most of the new site dies as it begins.
+- [switch-cannot-be-taken-back](switch-cannot-be-taken-back.md): A switch cannot be taken back if most of the new site dies as it begins.
 - [switch-confirms-a-revocation-too-soon](switch-confirms-a-revocation-too-soon.md): A revocation was confirmed in one site during a switch.
 - [switch-stuck-half-way](switch-stuck-half-way.md): A switch could neither end nor be taken back once a standby had died.
 - [tables-and-traces-after-a-recovery](tables-and-traces-after-a-recovery.md): After a recovery, tables counted a request up to six times, and traces stopped at a sleep.
+- [task-of-an-answered-request-is-in-no-list](task-of-an-answered-request-is-in-no-list.md): A recovery does not list all work that lost batches may have run further.
 - [test-kit-departs-from-the-cluster](test-kit-departs-from-the-cluster.md): The test kit departs from the cluster.
 - [text-key-runs-again-after-a-gap](text-key-runs-again-after-a-gap.md): A text key ran again after a gap in the history (L16).
 - [third-site-takes-votes-beside-standbys](third-site-takes-votes-beside-standbys.md): A node with a mistyped site got a vote of every kernel.
