@@ -1104,7 +1104,6 @@ Each says whether it is open.
 - [store-lags-after-an-election](store-lags-after-an-election.md): The store lacked more than 2 s just after an election (L11).
 - [stores-earlier-generations-and-closes](stores-earlier-generations-and-closes.md): Four small faults with a store's generations and closes.
 - [stray-file-stops-a-recovery](stray-file-stops-a-recovery.md): A stray file in `snapshots/` stopped a recovery.
-- [switch-cannot-be-taken-back-without-the-new-site](switch-cannot-be-taken-back-without-the-new-site.md): A switch cannot be taken back if most of the new site dies as it begins.
 - [switch-cannot-be-taken-back](switch-cannot-be-taken-back.md): A switch cannot be taken back if most of the new site dies as it begins.
 - [switch-confirms-a-revocation-too-soon](switch-confirms-a-revocation-too-soon.md): A revocation was confirmed in one site during a switch.
 - [switch-stuck-half-way](switch-stuck-half-way.md): A switch could neither end nor be taken back once a standby had died.
