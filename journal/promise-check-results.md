@@ -1,6 +1,17 @@
 # Results of the independent check
 
-[The latest runs](#with-the-third-rules) are below. These are three earlier full runs, each made once with a release build, by someone who wrote none of the code. No rule in them saw a wrong answer or lost data.
+## With format 8
+
+All 24 clusters ran one at a time, on five cores of a crowded machine, each with a seed of its own and its disks on a tmpfs. That took about 45 minutes. Their records were judged together: **90 passed, 0 failed,** and all 241 lies were caught.
+The programs were a release build of `ebe0c4f3`, but for `paired`, which had an unoptimised build of `959cd12f`. That is not one full run, in which clusters compete for the machine.
+
+- `paired` first failed `sinks`, through [a mistake of the new rule](scribes.md#a-wrong-guess). No other cluster failed or stopped early, and the scenes of recovery needed no change.
+- `aged` asked for a build with earlier rules, which format 8 does not have. It is now founded by the program of format 7, and converted by `crank upgrade`. So nothing here switches rules, takes a node back to an earlier build, or mixes two builds.
+- On `959cd12f`, the quick run's four clusters passed its 47 rules, and no rule objected to `serial`, `redone` or `sited`.
+
+## Before format 8
+
+[The last runs](#with-the-third-rules) are below. These are three earlier full runs, each made once with a release build, by someone who wrote none of the code. No rule in them saw a wrong answer or lost data.
 
 | Commit | Seed | Load | Result | Why |
 |---|---|---|---|---|

@@ -13,6 +13,8 @@ Any lost write moves all later places in its book, so a recovery has much to rev
 
 The clusters are in the full run only, and take under a minute each. They leave out escrows, ranges of rows, split actors, Rust and Kafka.
 
+On `627c58c1`, 38 seconds of `serial` fail three rules, as they should: calls pass their own transaction's messages, the order has a circle, and time goes back.
+
 ## A wrong guess
 
 The rule for sinks first allowed no retraction after a promotion that lost nothing. One took back four events and published them anew, since the standbys did not know that their last batch was committed.
