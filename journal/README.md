@@ -20,13 +20,16 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [The depth limit](depth-limit.md): tripping before the native stack does, for any module.
 - [The sandbox's share of a settlement](sandbox-cost.md): what metering costs, tasks that keep their instances, and quicker images.
 - [A cache of machine code](code-cache.md): restarts that compile nothing, and why the cache is not in the data folder.
+- [Patches to the JavaScript engine](engine-patches.md).
 - [Compile bombs](compile-bombs.md): modules that are cheap to send and dear to compile.
 
 ## The kernel
 
 - [Transactions](transactions.md): waiting by delivering again, and reads that ask the roots.
 - [Time is a read](time-is-a-read.md), [refusals that stand](refusals-that-stand.md) and [forwards with no mark](forwards-with-no-mark.md): what a transaction means.
+- [A refusal is a read](refusals-are-reads.md), [cut-offs](cut-offs.md) for those who wait for funds, and [long transactions](long-transactions.md).
 - [Waits and budgets](waits-and-budgets.md): letting go by one rule, and judging every queue by its age.
+- [Kernels bound their own fences](kernels-bound-their-fences.md): what reads may cost a kernel.
 - [Reads at one moment](reads-at-one-moment.md), and [the order of messages at splits](order-at-splits.md).
 - [A redo by steps](redo-by-steps.md): each step at its own moment.
 - [A generation that inherited the old history](inherited-history.md), and why that was taken back.
@@ -46,6 +49,7 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [Transactions in TypeScript](typescript-transactions.md): awaits that do not yield, and the exact rules for steps and joins. [Its replaced tests](replaced-tests-typescript.md).
 - [Idle steps](idle-steps.md): how a step is known to have changed nothing, and what happens if that is in doubt.
 - [The order of undos](order-of-undos.md): why they go out one at a time, and some twice.
+- [A stalled request's undos](withheld-undos.md), [repeats after a loss](repeats-after-a-loss.md), and [adding up at a close](adding-up-at-a-close.md).
 - [Successors](successors.md): how an undo knows that its actor was destroyed and made anew.
 - [Undo](undo.md): why the callee registers it, and what the kernel used to guess.
 - [Keeping keys](keeping-keys.md): fifteen minutes of idempotency keys, in little memory.
@@ -58,7 +62,7 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [Finding a row](finding-rows.md): hashes in place of searches, and pauses that were page faults.
 - [Tasks, messages and queues](tasks-and-messages.md): a few small gains, and why the large ones are not there.
 - [Where a trade's time goes](stalls-of-a-trade.md), and [what a crossing one costs](crossing-trades.md).
-- [Reservations](reservations.md): a split actor's scarce assets.
+- [Reservations](reservations.md): a path for a split actor's scarce assets, and why it was taken out.
 - [A trade as one turn](one-turn.md): what the kernel itself spends on a request, and what each cut gained.
 - [The cost of a delivery](delivery-cost.md): the profile, and what was gained from it.
 - [A shorter path for a delivery](direct-delivery.md): local calls without the queue, live tasks, and fixed headers.
@@ -72,6 +76,7 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 
 ## Replicas
 
+- [Asking the cluster how far a kernel had got](asking-the-cluster.md).
 - [Raft without ticks](raft-without-ticks.md): how much of raft-rs to use.
 - [Batch time](batch-time.md): whose clock a batch follows.
 - [The door](the-door.md): when a node may say `refused`.
@@ -163,6 +168,8 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 
 ## Evidence
 
+- [Judging transactions from outside](scribes.md).
+- [The promises that were weakened](weakened-promises.md): which are kept again, and which have a proof that they cannot be.
 - [oracle](oracle.md): how random transactions are judged, what that found, and which planted bugs it finds.
 - [Bugs](bugs.md): the early ones, and what found each. Later ones have [a file each](bugs/README.md).
 - [What the fixes cost](what-the-fixes-cost.md): speed, and the formats that changed.

@@ -25,6 +25,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crank_kernel::{Hash, KernelId, Settings, Time};
+use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::landmark;
@@ -45,6 +46,8 @@ pub struct SharedStore {
     id_life: Duration,
     /// When the last such read began.
     id_read_at: Arc<Mutex<Option<Instant>>>,
+    /// It lies in this generation's folder of the place that an operator names.
+    generation: u32,
 }
 
 /// One kernel's folder. Every call fails unless it has reached the cluster's store.
@@ -71,15 +74,23 @@ impl SharedStore {
     /// The name of the file that says whose it is.
     pub const OWNER: &str = OWNER;
 
+    /// The name of the file that holds its id.
+    pub const ID: &str = ID;
+
     /// The store that a cluster is to write. Nothing is asked of it yet, for it may be out of reach.
     pub fn new(store: Arc<dyn Store>, cluster: String, settings: Settings) -> Self {
-        let (id, id_life, id_read_at) = Default::default();
-        Self { store, owner: Owner { cluster, settings }, id, id_life, id_read_at }
+        let (id, id_life, id_read_at, generation) = Default::default();
+        Self { store, owner: Owner { cluster, settings }, id, id_life, id_read_at, generation }
     }
 
     /// The same, for a place that cannot change from one moment to the next. Nothing is pruned on that trust.
     pub fn trusting_id_for(self, id_life: Duration) -> Self {
         Self { id_life, ..self }
+    }
+
+    /// The same, with errors that name this generation's folder.
+    pub fn of_generation(self, generation: u32) -> Self {
+        Self { generation, ..self }
     }
 
     /// The store that some cluster has written.
@@ -145,6 +156,20 @@ impl SharedStore {
         self.name_owner()
     }
 
+    /// Says again whose it is, if that file is lost or damaged, and tells whether it was. One that is intact stays,
+    /// whoever it names, and so does any file at a place that is not known by its id.
+    pub fn mend_owner(&self) -> Result<bool, StoreError> {
+        let is_damaged = |file: Bytes| {
+            envelope::check_format(&file).is_ok()
+                && envelope::unwrap_json::<IgnoredAny>(&file).is_err()
+        };
+        let is_due = self.id().is_some() && self.root().get(OWNER)?.is_none_or(is_damaged);
+        if is_due {
+            self.root().put(OWNER, self.owner.encode())?;
+        }
+        Ok(is_due)
+    }
+
     /// Fails unless a kernel's folder is the one in which its history was begun. It may lie on a mount of its own.
     pub(crate) fn confirm_folder(&self, kernel: KernelId) -> Result<(), StoreError> {
         let Some(id) = self.id() else { return Ok(()) };
@@ -182,7 +207,14 @@ impl SharedStore {
         if read_at().is_some_and(|at| now - at < self.id_life) {
             return Ok(());
         }
-        check_id(&*self.store, ID, id).map(|()| *read_at() = Some(now))
+        let name_folder = |error| match (error, self.generation) {
+            (StoreError::Failed(why), number @ 1..) => StoreError::Failed(format!(
+                "{why} (since a recovery, its id {id} is in {}/{ID})",
+                crate::store_of("STORE", number)
+            )),
+            (error, _) => error,
+        };
+        check_id(&*self.store, ID, id).map(|()| *read_at() = Some(now)).map_err(name_folder)
     }
 
     /// Its cluster's name.

@@ -9,13 +9,14 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 use crate::api::id::ModuleTag;
+use crate::api::name_set::Names;
 use crate::api::origin::Origin;
 use crate::api::rules::TICK_BITS;
 use crate::messages::lineage::Lineage;
 use crate::messages::message::{Handover, Lane, Message};
-use crate::messages::names::{EventNames, Names};
+use crate::messages::names::EventNames;
 use crate::messages::refusals::{Locking, Refusals};
-use crate::{ActorId, KernelId, Time};
+use crate::{ActorId, EventStamp, KernelId, Time};
 
 /// Names a transaction by the vat in which it began. That vat's kernel is its root.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -172,6 +173,8 @@ pub(crate) struct Thread {
     /// Whether a part other than the root has changed anything, even in a call that is dropped.
     pub has_changes: bool,
     pub refusals: Refusals,
+    /// The locks that it takes to write even when it reads, as earlier attempts have taught it.
+    pub rewrites: Names,
 }
 
 /// On which kernels handlers have read [the time](crate::crank::txn::time).
@@ -190,7 +193,7 @@ impl Thread {
         self.fuel = self.fuel.saturating_add(other.fuel.saturating_sub(fuel_before));
         self.fuel_factor = self.fuel_factor.max(other.fuel_factor);
         self.has_sent |= other.has_sent;
-        self.events.add(other.events);
+        self.events.add(&other.events);
         self.has_changes |= other.has_changes;
         self.refusals.merge(other.refusals);
         self.is_at_branch |= other.is_at_branch;
@@ -318,6 +321,8 @@ pub(crate) enum Move {
     End(Time),
     /// It has ended at this time.
     Leave(Time),
+    /// It is about to wait for a recall, which may last beyond this deadline.
+    Announce(Time),
 }
 
 /// What a transaction waits behind when it can only let go: a vat that takes no messages, or code that its kernel lacks.
@@ -372,7 +377,7 @@ pub(crate) enum Setback {
     Crowded(VatId),
     /// It is to be decided at this vat's kernel.
     Moves(VatId),
-    /// It waits for funds.
+    /// It waits for funds or, if the deadline lacks nothing, only until the party knows of that deadline.
     Short(Vec<Need>, Box<Deadline>),
     /// It has passed a transfer's deadline.
     Late(Box<Deadline>),
@@ -388,10 +393,12 @@ pub(crate) enum Setback {
     PartFailed(Failure),
     /// It was [a check](crate::txn::extensions), and has asked for this deadline, unless it has not come to that wait.
     Checked(Option<Time>),
-    /// It destroys these actors, and other kernels have [events](crate::crank::txn::events) for them.
-    Destroys(Names),
+    /// It destroys actors that other kernels may have [events](crate::crank::txn::events) for, and needs stamps that cover this one.
+    Destroys(Box<EventStamp>),
     /// It rests on a refusal that [needed a lock](crate::crank::txn::refusal_order).
     UnlockedRefusal(Locking),
+    /// It writes what it has read under this lock before a call, and an older transaction has read that too.
+    Rewrites(Names),
 }
 
 impl Setback {
@@ -507,7 +514,8 @@ impl fmt::Display for TxnMessage<'_> {
             Self::Awaited(_) => out.write_str("another waits for this one"),
             Self::Pressed(_) => out.write_str("an older one waits for this one"),
             Self::Blocked(_) => out.write_str("this one waits for another"),
-            Self::JoinLines(.., need) | Self::ChangePlaces(.., need, Move::Join(_)) => {
+            Self::JoinLines(.., need)
+            | Self::ChangePlaces(.., need, Move::Join(_) | Move::Announce(_)) => {
                 write!(out, "wait for funds at {}", need.party)
             }
             Self::ResumeLine(party, _) => write!(out, "go on with a line at {party}"),
@@ -543,6 +551,7 @@ impl fmt::Display for Setback {
             Self::StandsStill(_) => "it may be cancelled",
             Self::Checked(_) => "it has checked whether its deadline was extended",
             Self::Destroys(_) => "it destroys the recipient of one of its events",
+            Self::Rewrites(_) => "it writes what an older transaction has read too",
         })
     }
 }

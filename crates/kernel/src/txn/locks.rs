@@ -11,6 +11,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::actors::ActorName;
+use crate::api::name_set::Names;
 use crate::api::slots::Slots;
 use crate::collections::lookup::Lookup;
 use crate::messages::message::{Lane, Sender};
@@ -108,6 +109,16 @@ impl Lock {
 
     pub fn is_of_data(self) -> bool {
         self.0 & Self::OF_DATA != 0
+    }
+
+    pub fn name(self) -> Names {
+        Names::of_hash(self.0)
+    }
+
+    /// Whether it is a lock of data, and seems to be one of these.
+    #[inline(always)]
+    pub fn is_among(self, names: Names) -> bool {
+        !(names & self.name()).is_empty() && self.is_of_data()
     }
 
     /// It is never held. A record notes with it that it has flushed this kernel.

@@ -4,9 +4,11 @@
 mod delays;
 mod demotions;
 mod gaps;
+mod hot_contracts;
 mod keys_on_disk;
 mod links;
 mod outages;
+mod readers;
 mod retractions;
 mod sites;
 mod sleepers;

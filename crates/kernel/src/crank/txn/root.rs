@@ -360,7 +360,11 @@ impl Crank<'_> {
             Setback::Diverged | Setback::PartFailed(_) => record.takes_locks = true,
             Setback::UnlockedRefusal(locking) => record.locking = record.locking.max(locking),
             Setback::AtBranch => lessons.avoids_branches = true,
-            Setback::Destroys(names) => root.redirected = root.redirected | names,
+            Setback::Destroys(stamp) => {
+                lessons.calls_in_turn = true;
+                root.stamp.get_or_insert_with(|| stamp.clone()).cover(*stamp);
+            }
+            Setback::Rewrites(names) => root.rewrites = root.rewrites | names,
             Setback::NotALeaf => lessons.calls_in_turn = true,
             Setback::YoungerAhead(lane) => {
                 lessons.renewed_for.push(lane);
@@ -401,17 +405,17 @@ impl Crank<'_> {
             }
             Setback::Short(needs, deadline) => {
                 keep_deadline(&deadline);
-                let at = deadline.at;
+                let (at, is_short) = (deadline.at, deadline.lacks.is_some());
                 (record.wait, record.deadline) = (Wait::Wake, Some(deadline));
                 terms.placing = Placing::Fixed;
                 // The message that brings the funds may be the next in its lane.
-                if mem::take(&mut root.blocks_lane) {
+                if is_short && mem::take(&mut root.blocks_lane) {
                     self.state.mail.block(root.message.lane, None);
                 }
                 let since = *lessons.in_line_since.get_or_insert(self.state.head.time);
                 for need in needs {
                     let Some(vat) = self.state.apps.vat_of(need.party.address()) else { continue };
-                    let join = Move::Join(Some(at));
+                    let join = if is_short { Move::Join(Some(at)) } else { Move::Announce(at) };
                     self.signal(vat, &TxnMessage::ChangePlaces(txn, since, need.clone(), join))?;
                     root.add_need(need, at);
                 }

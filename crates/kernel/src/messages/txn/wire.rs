@@ -55,6 +55,7 @@ const HAS_BRANCHES: u8 = 8;
 const HAS_LOCKED: u8 = 16;
 const HAS_EVENTS: u8 = 32;
 const HAS_CHANGES: u8 = 64;
+const HAS_REWRITES: u8 = 128;
 /// In place of the flag that says whether calls are side by side: they are from the transaction's own vat.
 const ARE_ROOTS: u8 = 2;
 
@@ -417,6 +418,7 @@ fn write_thread(bytes: &mut Vec<u8>, (kind, id): (u8, AttemptId), thread: &Threa
         events,
         has_changes,
         refusals,
+        rewrites,
     } = thread;
     let has_rare = !dropped.0.is_empty()
         || *waits > 0
@@ -429,7 +431,8 @@ fn write_thread(bytes: &mut Vec<u8>, (kind, id): (u8, AttemptId), thread: &Threa
         | flag(HAS_CHANGES, *has_changes)
         | flag(HAS_BRANCHES, *branches != 0)
         | flag(HAS_LOCKED, *locked_at != Time::default())
-        | flag(HAS_EVENTS, *events != Default::default());
+        | flag(HAS_EVENTS, *events != Default::default())
+        | flag(HAS_REWRITES, !rewrites.is_empty());
     let room = ATTEMPT_BYTES_MAX + 10 + TIME_BYTES_MAX + (3 + visited.len()) * NUMBER_BYTES_MAX;
     write_within(bytes, room, |pen| {
         let pen = write_attempt(pen, kind, id).raw(&[flags, *time_readers as u8]);
@@ -443,6 +446,9 @@ fn write_thread(bytes: &mut Vec<u8>, (kind, id): (u8, AttemptId), thread: &Threa
     }
     if flags & HAS_EVENTS != 0 {
         append(bytes, events);
+    }
+    if flags & HAS_REWRITES != 0 {
+        append(bytes, rewrites);
     }
 }
 
@@ -472,6 +478,9 @@ fn read_thread(rest: &mut Reader<'_>) -> Option<Thread> {
     if has(HAS_EVENTS) {
         thread.events = rest.value()?;
     }
+    if has(HAS_REWRITES) {
+        thread.rewrites = rest.value()?;
+    }
     Some(thread)
 }
 
@@ -480,7 +489,8 @@ mod tests {
     use crank_abi::{Failure, FailureKind};
 
     use super::*;
-    use crate::messages::names::{EventNames, Names};
+    use crate::api::name_set::Names;
+    use crate::messages::names::EventNames;
     use crate::messages::refusals::Refusals;
     use crate::messages::txn::{Dropped, Path, Returned};
 
@@ -520,6 +530,7 @@ mod tests {
                 },
                 has_changes: true,
                 refusals: Refusals { pass: is_rare.into(), ..Refusals::default() },
+                rewrites: if is_rare { Names::of_hash(63) } else { Names::default() },
             };
             let (began, now) = (LogicalTime(12), Time(if is_rare { u64::MAX } else { 1 << 40 }));
             let terms =
