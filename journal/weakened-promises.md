@@ -28,23 +28,25 @@ A proof counts only if someone who did not write it has checked it. Those marked
 | W25: an upgrade carries all over | [K75](bugs/k75-old-tasks-lose-their-undos.md), for undos of format 5. Checked |
 | W27: old disks of two builds go on | [Identity](identity.md). Checked |
 
-These arguments have had no second reader.
+An independent check has read these arguments against the code, and they hold as far as they are given here.
 
 | The promise | The argument |
 |---|---|
 | W1: a failed workflow leaves no effect | Whether an app's undo reverses its change is a question about two programs. So the answer says `compensated` |
-| W2: old code's copy of a row keeps new fields | The same bytes may be a copy or a new value. [New fields belong to the key](new-fields-belong-to-the-key.md) |
-| W4, W9, W35: a recovery revokes nothing, and all cursors and receipts stay good | A request that spent lost money cannot stand in whole books, and its events and receipt go with it |
-| W6: a dead kernel blocks no other actor | A part that has voted cannot know the decision, and either guess breaks a run in which its root has answered |
+| W4, W9, W35: a recovery revokes nothing, and all cursors and receipts stay good | A request that spent lost money cannot stand in whole books, and its events and receipt go with it. This excuses no other revocation |
+| W6: a dead kernel blocks no other actor | A part that has voted cannot know the decision, and either guess breaks a run in which its root has answered. This covers only the actors that it has locked |
 | W28: a repeat is never refused for load | To know it for a repeat takes work, and repeats can come at any rate |
-| W30, W31: a revocation or a removal reaches every node | A node that is cut off hears what it would in an outage of the control plane, through which it must serve |
-| W34: one replica notices a wrong result | It has nothing to compare with |
+| W30, W31: a revocation or a removal reaches every node | A node that is cut off hears what it would in an outage of the control plane, through which it must serve. How long it serves is a choice |
+| W34: one replica notices a wrong result | It has nothing to compare an error that repeats with |
 | W36: a call's key survives a restore | A second run may make other calls, so those are withheld |
 
 ## Still weaker, with no proof
 
 | The promise | What is left |
 |---|---|
+| W2: old code's copy of a row keeps new fields, or is refused | The same bytes may be a copy or a new value, so [new fields belong to the key](new-fields-belong-to-the-key.md). A cautious refusal is possible, with false alarms |
+| W4, W9, W35: a recovery revokes only what it must | [Some redos are not exact](bugs/redo-revokes-one-in-a-thousand.md) |
+| W34: one replica notices a passing error | It could run each batch twice |
 | W3: messages keep their order | One that waits for funds lets later ones pass, and a branch's call can pass its earlier message |
 | W5: a recovery stops only what it must | It seals all kernels, though no longer for a time that grows with the history |
 | W11, W32: a close passes beside waiters, and sees every open trade | It fails beside a waiter with an undo, and cannot see amounts in fields |

@@ -11,7 +11,9 @@ use crate::stage::{Trading, crank, fresh_id, is_open, open_firm_on, setup, try_t
 const SITE_A: [u64; 3] = [1, 4, 7];
 
 fn start_in_sites(nodes: u32, replicas: u32, flags: &[&str]) -> Cluster {
-    let setup = setup(nodes, 2).shape(nodes, 2, replicas).flags(["--site-rtt-ms", "20"]);
+    let round_trip =
+        ["--site-rtt-ms", "20"].into_iter().filter(|_| !flags.contains(&"--site-rtt-ms"));
+    let setup = setup(nodes, 2).shape(nodes, 2, replicas).flags(round_trip);
     setup.flags(flags.iter().copied()).start().unwrap()
 }
 
@@ -281,7 +283,7 @@ fn a_revocation_is_confirmed_only_once_a_promotion_would_keep_it() {
 /// The round trip is long, so that the switch is still under way at the cut.
 #[test]
 fn a_revocation_waits_for_the_other_site_during_a_switch_too() {
-    let mut cluster = start_with_standbys(&["--secure"]);
+    let mut cluster = start_with_standbys(&["--secure", "--site-rtt-ms", "100"]);
     let order = |cluster: &Cluster, path, body: &str| {
         cluster.http(1, (Method::POST, path), &[], body.to_owned()).unwrap().status
     };
