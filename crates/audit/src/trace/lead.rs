@@ -2,8 +2,8 @@
 
 use crank_abi::VatId;
 use crank_kernel::{
-    Alarm, Attempt, Batch, BatchIndex, Content, Delivery, DeliveryId, Fetch, FetchKey, Input,
-    Kernel, KernelId, Repeated, RequestId, Sent, Source, StreamPosition, Time,
+    Alarm, Attempt, Batch, BatchIndex, Command, Content, Delivery, DeliveryId, Fetch, FetchKey,
+    Input, Kernel, KernelId, Remedy, Repeated, RequestId, Sent, Source, StreamPosition, Time,
 };
 
 use crate::MessageView;
@@ -25,12 +25,16 @@ pub(super) enum Awaited {
     Message(Content),
     /// What it says is known only from the input that brings it.
     Answer(Fetch),
+    /// The reply that the kernel has made of such an answer, or of an operator's in its place.
+    Answered,
     /// Whatever operators send to mend the incident with this number.
     Remedies(u64),
     /// The commands to cancel this request.
     Cancels(RequestId),
     /// One of those.
     Cancel(Attempt),
+    /// This very delivery, which has that source.
+    Known(DeliveryId, Source),
     /// Whatever next happens to a transaction that was left open, unless another lead brings it.
     Signal,
 }
@@ -82,7 +86,8 @@ impl Lead {
             _ if self.repeat.is_some() => None,
             Awaited::Message(content) => Some(content.into()),
             Awaited::Answer(fetch) => Some(MessageView::Fetch(fetch.into())),
-            Awaited::Remedies(_) | Awaited::Cancels(_) | Awaited::Cancel(_) => None,
+            Awaited::Answered | Awaited::Remedies(_) => None,
+            Awaited::Cancels(_) | Awaited::Cancel(_) | Awaited::Known(..) => None,
         }
     }
 
@@ -175,7 +180,7 @@ impl Way {
                     && packet.first.saturating_add(packet.count.into()) > after + 1)
             }),
             Self::Alarm(set, alarm) => index > *set && time.max(next.time) >= alarm.due,
-            Self::Outside(_, key) => answer_in(next, *key).is_some(),
+            Self::Outside(_, key) => has_answer(next, *key) || decided_in(next).next().is_some(),
             Self::Rumour(from) => next.time >= *from,
         }
     }
@@ -186,9 +191,16 @@ impl Way {
     }
 }
 
-pub(super) fn answer_in(batch: &Batch, key: FetchKey) -> Option<&bytes::Bytes> {
-    batch.inputs.iter().find_map(|input| match input {
-        Input::Fetched(fetched) if fetched.key == key => Some(&fetched.answer),
+pub(super) fn has_answer(batch: &Batch, key: FetchKey) -> bool {
+    batch.inputs.iter().any(|it| matches!(it, Input::Fetched(fetched) if fetched.key == key))
+}
+
+/// The incidents that a batch's commands would close. Any may be that of a withheld call.
+pub(super) fn decided_in(batch: &Batch) -> impl Iterator<Item = u64> {
+    batch.inputs.iter().filter_map(|input| match input.command()? {
+        Command::Resolve { incident, remedy: Remedy::Decide(_) | Remedy::Discard, .. } => {
+            Some(*incident)
+        }
         _ => None,
     })
 }

@@ -6,9 +6,11 @@
 //! checkpoint that can come before it.
 
 mod forecast;
+mod inputs;
 mod key;
 mod lead;
 mod lineage;
+mod redone_cancels;
 mod scout;
 mod sequel;
 
@@ -25,7 +27,7 @@ use self::scout::{Found, Scout, Wait};
 use crate::legend::Legend;
 use crate::sweep::side_by_side;
 use crate::view::text;
-use crate::{AuditError, Auditor, DeliveryView, MessageView, OutcomeView, Outline};
+use crate::{AuditError, Auditor, DeliveryView, Finding, MessageView, OutcomeView, Outline};
 
 /// What to trace.
 #[derive(Debug, Clone, Copy)]
@@ -196,6 +198,7 @@ impl<'a> Auditor<'a> {
         {
             search.leads.push(cancels);
             search.round(1)?;
+            search.leads.extend(search.redone_cancels()?);
             search.follow_all(limit)?;
         }
         let request = request.or_else(|| search.admission()?.admitted);
@@ -251,6 +254,20 @@ impl Search<'_> {
     fn admission(&self) -> Option<&Delivery> {
         let first = &self.found[0];
         self.found.iter().find(|it| it.admitted.is_some() && it.handler == first.handler)
+    }
+
+    fn redone_cancels(&self) -> Result<Vec<Lead>, Finding> {
+        let Some(&Delivery { id, admitted: Some(request), .. }) = self.admission() else {
+            return Ok(Vec::new());
+        };
+        let ended = self.found.iter().find(|it| it.finished == Some(request)).map(|it| it.id.batch);
+        let mut reached = BTreeMap::new();
+        let found = self.found.iter().map(|it| (it.id.kernel, it.id.batch));
+        for (kernel, batch) in found.chain(self.pending.iter().map(|it| (it.kernel, BatchIndex(0))))
+        {
+            reached.entry(kernel).and_modify(|it| *it = batch.min(*it)).or_insert(batch);
+        }
+        self.auditor.redone_cancels((request, id), ended, reached)
     }
 
     fn follow_all(&mut self, limit: usize) -> Result<(), AuditError> {

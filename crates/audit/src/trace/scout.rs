@@ -8,11 +8,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crank_kernel::{
-    Alarm, Attempt, Batch, BatchIndex, Command, Content, Delivery, DeliveryId, Fetch, Glimpse,
-    KernelId, Observer, Outcome, RequestId, Sent, Source, Time,
+    Alarm, Answer, Attempt, Batch, BatchIndex, Command, Content, Delivery, DeliveryId, Fetch,
+    Glimpse, Input, KernelId, Observer, Outcome, Query, RequestId, Sent, Source, Time,
 };
 
-use super::lead::{Awaited, Lead, Place, Way, answer_in};
+use super::inputs::LAST;
+use super::lead::{Awaited, Lead, Place, Way, decided_in, has_answer};
 use crate::cursor::Cursor;
 use crate::legend::Legend;
 use crate::{Auditor, Finding, Outline};
@@ -116,16 +117,25 @@ impl<'a> Scout<'a> {
     }
 
     pub fn follow(&mut self, lead: &Lead) -> Result<Wait, Finding> {
-        let (source, content) = match &lead.awaited {
-            Awaited::Message(content) => (Source::Delivery(lead.cause), Some(content)),
-            Awaited::Cancel(attempt) => (Source::Request(*attempt), None),
+        let source = match &lead.awaited {
+            Awaited::Message(_) | Awaited::Answered => Source::Delivery(lead.cause),
+            Awaited::Cancel(attempt) => Source::Request(*attempt),
+            Awaited::Known(_, source) => *source,
             Awaited::Cancels(request) => return self.follow_cancels(lead, *request),
             Awaited::Signal => return self.follow_signal(lead),
             Awaited::Answer(fetch) => return self.follow_answer(lead, fetch),
             Awaited::Remedies(incident) => return self.follow_remedies(lead.cause, *incident),
         };
-        let is_it = |it: &Delivery| {
-            content.is_none_or(|content| it.vat == lead.vat && it.content == *content)
+        let is_it = |it: &Delivery| match (&lead.awaited, &lead.way) {
+            (Awaited::Message(content), _) => it.vat == lead.vat && it.content == *content,
+            // An actor's reply has the callee's crank for its source. So this is from outside, and each such has a lead.
+            (Awaited::Answered, Way::Local(answered)) => {
+                it.vat == lead.vat
+                    && it.id.batch >= *answered
+                    && matches!(it.content, Content::Reply(Outcome::Returned(_)))
+            }
+            (Awaited::Known(id, _), _) => it.id == *id,
+            _ => true,
         };
         // One crank's wakes all look alike, so an alarm is first seen to be still set when it is due.
         let is_on_time = matches!(&lead.way, Way::Alarm(_, alarm) if !alarm.may_ring_early);
@@ -184,22 +194,8 @@ impl<'a> Scout<'a> {
         after: BatchIndex,
         is_wanted: impl Fn(&Command) -> bool,
     ) -> Result<Vec<(Attempt, Time)>, Finding> {
-        let (outline, mut found) = (self.auditor.history.outline(self.kernel)?, Vec::new());
-        let after = after.max(outline.seam);
-        for &span in outline.spans.iter().filter(|span| span.last > after) {
-            let kernel = self.kernel;
-            let damaged = |it: String| Finding::in_file(kernel, span.first, &span.name(), it);
-            let segment = self.auditor.history.segment(self.kernel, span)?;
-            for recorded in segment.batches().map_err(|it| damaged(it.to_string()))? {
-                let batch = Batch::decode(&recorded.batch).map_err(|it| damaged(it.to_string()))?;
-                for (position, input) in (0..).zip(&batch.inputs) {
-                    if recorded.index > after && input.command().is_some_and(&is_wanted) {
-                        found.push((Attempt { batch: recorded.index, position }, batch.time));
-                    }
-                }
-            }
-        }
-        Ok(found)
+        let is_wanted = |it: &Input| it.command().is_some_and(&is_wanted);
+        self.auditor.find_inputs(self.kernel, after.next()..=LAST, is_wanted)
     }
 
     /// Runs only the batches that have commands about an incident.
@@ -255,13 +251,27 @@ impl<'a> Scout<'a> {
     /// Runs up to the input that answers a call, and follows the reply that the kernel makes of it.
     fn follow_answer(&mut self, lead: &Lead, fetch: &Fetch) -> Result<Wait, Finding> {
         self.approach(&lead.way)?;
-        let cursor = self.cursor.as_mut().expect("it has approached");
-        let way = Way::Local(cursor.batch().next());
-        let Some(answer) = cursor.peek()?.and_then(|next| answer_in(next, fetch.key)) else {
-            return Ok(Wait::Pending);
-        };
-        let awaited = Awaited::Message(Content::Reply(Outcome::Returned(answer.clone())));
-        self.follow(&Lead { awaited, way, ..*lead })
+        loop {
+            let cursor = self.cursor.as_mut().expect("it has approached");
+            let way = Way::Local(cursor.batch().next());
+            let Some(next) = cursor.peek()? else { return Ok(Wait::Pending) };
+            let (mut is_answered, mut own) = (has_answer(next, fetch.key), None);
+            for incident in Vec::from_iter(decided_in(next)) {
+                own = own.or(withholds(cursor, incident, fetch)?.then_some(incident));
+            }
+            if let Some(incident) = own {
+                // The remedy may be refused.
+                self.watch()?;
+                is_answered |=
+                    !withholds(self.cursor.as_ref().expect("it has run"), incident, fetch)?;
+            } else if !is_answered {
+                self.window = None;
+                cursor.step(None)?;
+            }
+            if is_answered {
+                return self.follow(&Lead { awaited: Awaited::Answered, way, ..*lead });
+            }
+        }
     }
 
     fn claim(&mut self, source: Source, is_it: impl Fn(&Delivery) -> bool) -> Option<Found> {
@@ -368,6 +378,16 @@ impl<'a> Scout<'a> {
         let recorded = batches.into_iter().flatten().find(|it| it.index == index);
         Ok(recorded.and_then(|it| Batch::decode(&it.batch).ok()))
     }
+}
+
+/// Whether an incident is open, and is that of this call. Only its words tell one crank's calls apart.
+fn withholds(cursor: &Cursor<'_>, incident: u64, fetch: &Fetch) -> Result<bool, Finding> {
+    let query = Query::Stalled { after: incident.saturating_sub(1) };
+    let Answer::Stalled(open) = cursor.kernel.query(&query).map_err(|it| cursor.fault(it))? else {
+        return Ok(false);
+    };
+    let call = open.first().filter(|it| it.number == incident && it.withheld().is_some());
+    Ok(call.is_some_and(|it| it.failure.message.contains(&fetch.key.to_string())))
 }
 
 impl Observer for Remedies {

@@ -3,7 +3,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crank_abi::VatId;
-use crank_kernel::{Answer, DeliveryId, Glimpse, KernelId, Observer, Query, RequestId, Source};
+use crank_kernel::{
+    Answer, BatchIndex, Delivery, DeliveryId, Glimpse, KernelId, Observer, Query, RequestId, Source,
+};
 
 use super::lead::{Awaited, Lead, Way};
 use super::scout::{Scout, Wait};
@@ -53,6 +55,10 @@ impl Auditor<'_> {
             Lead::new(cause, cause.kernel, VatId(0), awaited, Way::Local(cause.batch))
         };
         let (mut leads, mut found) = (Vec::from_iter(open.into_iter().map(lead)), Vec::new());
+        if let Some(admission) = request.zip(earlier.first().copied()) {
+            let all = (0..self.history.settings().kernels).map(|it| (KernelId(it), BatchIndex(0)));
+            leads.extend(self.redone_cancels(admission, None, all.collect())?);
+        }
         let mut scouts = BTreeMap::new();
         while let Some(lead) = leads.pop() {
             let scout = scouts.entry(lead.kernel).or_insert_with(|| Scout::new(*self, lead.kernel));
@@ -91,10 +97,16 @@ impl Auditor<'_> {
 
 impl Observer for Effects {
     fn wants(&mut self, crank: &Glimpse<'_>) -> bool {
-        let is_cause = |&cause: &DeliveryId| crank.source() == Some(Source::Delivery(cause));
-        if let Some(place) = self.causes.iter().position(is_cause) {
-            self.found.push((self.causes.swap_remove(place), crank.id));
+        matches!(crank.source(), Some(Source::Delivery(cause)) if self.causes.contains(&cause))
+    }
+
+    fn delivery(&mut self, delivery: Delivery) {
+        // A message that was held back is still to be delivered.
+        let is_cause = |&cause: &DeliveryId| delivery.source == Source::Delivery(cause);
+        if let Some(place) =
+            self.causes.iter().position(is_cause).filter(|_| !delivery.is_held_back)
+        {
+            self.found.push((self.causes.swap_remove(place), delivery.id));
         }
-        false
     }
 }

@@ -42,6 +42,15 @@ impl Told {
         Self::new(text.into(), &text.parse().unwrap())
     }
 
+    /// The same after recoveries that lose nothing, each with another cut.
+    fn redone(text: &str) -> impl ParallelIterator<Item = Self> {
+        (0..40).into_par_iter().map(move |seed| {
+            let loss = [Loss::Nothing, Loss::NothingTwice][seed as usize % 2];
+            let logs = text.parse::<Story>().unwrap().record_recovered(&APP, (loss, seed));
+            Self::of(logs.unwrap(), format!("{text}\nseed {seed} after {loss:?}"))
+        })
+    }
+
     /// Requests move to the kernel of a crowded cell, while a workflow sleeps there across several checkpoints.
     fn crowd() -> Self {
         let cells = String::from_iter((0..9).map(|it| format!("cell c{it}\n")));
@@ -267,6 +276,54 @@ fn a_trace_has_its_request_all_its_events_and_timers_and_nothing_pending() {
             }
         }
     });
+}
+
+#[test]
+fn a_trace_has_the_cancels_that_a_recovery_redid_on_any_kernel_and_no_others() {
+    let redone = Content::Cancel("end it as at first".into());
+    for request in [
+        "relay c0 sleep 9000",
+        "relay c0 relay c1 { relay c2 { sleep 9000 } }",
+        "saga c0 work p0 { hold -1 } work p1 { hold -9 wait 9000 }",
+    ] {
+        let story = format!(
+            "kernels 3\ncell c0\ncell c1\ncell c2\npurse p0 5\npurse p1 5\n\
+             at 9 r1 {request}\nat 9 r2 {request}\nat 40 cancel r1\nat 40 cancel r2\n\
+             at 90 last run c0 set"
+        );
+        let check = |told: Told| {
+            let mut traced = Vec::new();
+            for (request, (_, outcome)) in told.answers() {
+                let trace = told.record.auditor(2).trace(Subject::Request(request), 999).unwrap();
+                let outcome = crank_audit::OutcomeView::from(&outcome);
+                assert_eq!(json!(trace.outcome), json!(outcome), "{}", told.name);
+                assert!(trace.pending.is_empty(), "{}: {:?}", told.name, trace.pending);
+                traced.extend(trace.deliveries.iter().map(|it| it.delivery.id));
+            }
+            let all = told.record.deliveries.iter();
+            let cancels = all.filter(|it| it.content == redone && it.handler.is_some());
+            let counts = cancels.map(|it| traced.iter().filter(|id| **id == it.id).count());
+            let counts = Vec::from_iter(counts);
+            assert!(counts.iter().all(|it| *it == 1), "{}: {counts:?}", told.name);
+            counts.len()
+        };
+        assert!(Told::redone(&story).map(check).sum::<usize>() > 0, "none was redone: {story}");
+    }
+}
+
+#[test]
+fn an_earlier_trace_goes_on_past_wakes_that_waited_for_their_turns_in_a_redo() {
+    let check = |told: Told| {
+        let deliveries = &told.record.deliveries;
+        let last_admission = deliveries.iter().rfind(|it| it.admitted.is_some()).unwrap();
+        let Delivery { id, admitted, .. } = *last_admission;
+        let auditor = told.record.auditor(1);
+        let sequels = auditor.traces_after_upgrade(admitted, (id.kernel, vec![id]), 99).unwrap();
+        assert!(matches!(&sequels[..], [(_, it)] if it.outcome.is_some()), "{}", told.name);
+        deliveries.iter().any(|it| it.is_held_back)
+    };
+    let story = "kernels 1\ncell c0\nat 9 r1 relay c0 sleep 30";
+    assert!(Told::redone(story).map(check).filter(|it| *it).count() > 0, "no wake has waited");
 }
 
 #[test]

@@ -3,14 +3,17 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 
+use crank_abi::HttpResponse;
 use crank_audit::{AuditError, OutcomeView, Subject, Trace};
 use crank_kernel::{
     Answer, BatchIndex, Command, DeliveryId, Input, KernelId, Notice, Outcome, Query, Remedy,
     Settings, Source,
 };
-use probe_actors::Step::{Add, After, Call, Cancel, Join, Panic, Send, Sleep, Undoable, Within};
+use probe_actors::Step::{
+    Add, After, Call, Cancel, Fetch, Join, Panic, Send, Sleep, Undoable, Within,
+};
 
-use crate::cluster::{Cluster, cramped};
+use crate::cluster::{Cluster, cramped, encode};
 use crate::fate::Fate;
 use crate::network::Weather;
 use crate::puppets::stage;
@@ -168,6 +171,52 @@ fn a_trace_has_what_an_operator_sent_to_mend_its_dead_letters_and_stalled_tasks(
             let back = record.auditor(1).trace(Subject::Delivery(branch.delivery.id), 1).unwrap();
             assert_eq!(back.request, trace.request);
         }
+    }
+}
+
+#[test]
+fn a_trace_goes_on_where_an_operator_has_answered_a_withheld_call() {
+    let response = HttpResponse { status: 200, headers: Vec::new(), body: "paid".into() };
+    let succeed = |response| Remedy::Decide(Outcome::Returned(response));
+    for remedy in [succeed(encode(&response)), Remedy::Discard] {
+        let mut cluster = Cluster::new(1, &["probe"], Weather::Calm, 0);
+        let pay = [Fetch("POST".into(), "http://outside/".into(), 1000), Add(1)];
+        let tickets = ["a", "b"].map(|id| cluster.begin(id, &pay));
+        cluster.drain();
+        cluster.command(&Command::Restored { mark: 7 }).unwrap();
+        let Answer::Stalled(mut calls) = cluster.query(0, &Query::Stalled { after: 0 }) else {
+            panic!("not incidents")
+        };
+        calls.retain(|it| it.withheld() == Some("call"));
+        calls.sort_by_key(|it| it.delivery);
+        let resolve = |cluster: &mut Cluster, call: usize, remedy| {
+            (0..3 * SEGMENT).for_each(|_| cluster.step());
+            let incident = calls[call].number;
+            let done = cluster.command(&Command::Resolve {
+                incident,
+                key: 0,
+                remedy,
+                accept_repeat: false,
+            });
+            cluster.drain();
+            done.is_ok()
+        };
+        let trace = |cluster: &Cluster| {
+            let subject = Subject::Delivery(calls[0].delivery);
+            Record::of(cluster).auditor(1).trace(subject, 99).unwrap()
+        };
+
+        // Neither a remedy that is refused nor one for another call is its answer.
+        assert!(!resolve(&mut cluster, 0, succeed(encode(&5))));
+        assert!(resolve(&mut cluster, 1, remedy.clone()));
+        let open = trace(&cluster);
+        assert_eq!((open.deliveries.len(), open.pending.len()), (1, 1));
+
+        assert!(resolve(&mut cluster, 0, remedy));
+        tickets.into_iter().for_each(|it| _ = cluster.wait(it));
+        let ended = trace(&cluster);
+        assert_eq!((ended.deliveries.len(), ended.pending.len()), (2, 0));
+        assert!(ended.outcome.is_some());
     }
 }
 
