@@ -922,7 +922,9 @@ Each says whether it is open.
 - [dividend-takes-the-square-of-its-holders](dividend-takes-the-square-of-its-holders.md): Calls in turn take the square of their number.
 - [drain-of-a-standby-stops-its-kernel](drain-of-a-standby-stops-its-kernel.md): The drain of a standby stopped its kernel while another was down.
 - [draining-leader-leaves-its-site](draining-leader-leaves-its-site.md): A leader that drained handed over to another site.
+- [earlier-key-seems-to-have-two-principals](earlier-key-seems-to-have-two-principals.md): A key from before an upgrade seems to have two principals.
 - [earlier-trace-calls-a-fired-timer-pending](earlier-trace-calls-a-fired-timer-pending.md): A trace from before an upgrade calls a transaction's timer pending, though it has fired.
+- [earlier-trace-ends-at-a-redone-wake](earlier-trace-ends-at-a-redone-wake.md): A sleep or timer from before an upgrade had no trace once a recovery had redone it.
 - [echoed-secret-enters-the-history](echoed-secret-enters-the-history.md): A secret that a server repeated in another encoding entered the history.
 - [ended-wait-leaves-a-claim-for-good](ended-wait-leaves-a-claim-for-good.md): A line counted a claim that nobody had.
 - [event-without-json-decodes-as-zero](event-without-json-decodes-as-zero.md): Go and Java decoded an event that JSON cannot hold.
@@ -1115,7 +1117,9 @@ Each says whether it is open.
 - [time-goes-back-in-a-transaction](time-goes-back-in-a-transaction.md): An actor saw the time go back.
 - [timer-cancel-stops-lone-kernel](timer-cancel-stops-lone-kernel.md): A cancel of a timer halted a cluster of one kernel.
 - [token-from-a-fast-clock](token-from-a-fast-clock.md): A token that is signed offline by a fast clock outlives its principal's revocation.
+- [trace-ends-at-withheld-call](trace-ends-at-withheld-call.md): A trace ended at a withheld call that an operator had answered.
 - [trace-of-a-delivery-loses-its-request](trace-of-a-delivery-loses-its-request.md): The trace of a delivery lost its request.
+- [trace-omits-redone-cancel](trace-omits-redone-cancel.md): After a recovery, the trace of a cancelled request had its debit, but no cancel, undo or outcome.
 - [trace-omits-transactions-timers](trace-omits-transactions-timers.md): A trace left out a transaction's timers.
 - [trade-stands-at-another-price](trade-stands-at-another-price.md): A redone trade stood with other amounts.
 - [transactions-event-goes-to-the-wrong-owner](transactions-event-goes-to-the-wrong-owner.md): A transaction's event goes to the wrong owner of a name.

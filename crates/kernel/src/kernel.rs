@@ -159,11 +159,6 @@ impl Kernel {
         self.state.unanswered_calls()
     }
 
-    /// For each task here, the request that has caused it, wherever that was admitted, and its actor and method.
-    pub fn causes_of_tasks(&self) -> Result<Vec<crate::CausedTask>, Fault> {
-        self.state.causes_of_tasks()
-    }
-
     /// The requests that it has admitted and that have not ended, oldest first.
     pub fn open_requests(&self) -> Vec<crate::RequestId> {
         let running = self.state.keys.running();

@@ -1,6 +1,6 @@
 //! From a client's own key to a request from before an upgrade.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use anyhow::{Result, ensure};
 use crank_audit::EarlierAttempt;
@@ -24,19 +24,29 @@ struct Delivery {
 
 /// The request that the last of these attempts to be admitted has become.
 pub fn admitted(earlier: &Earlier, attempts: &[EarlierAttempt]) -> Result<Option<RequestId>> {
-    let principals: BTreeSet<_> = attempts.iter().map(|it| &it.principal).collect();
-    ensure!(
-        principals.len() <= 1,
-        "several principals have used that key; name one of {principals:?}"
-    );
-    // Most attempts are admitted at once or, as repeats are, never. Only a long wait needs the rest of the history.
-    let short = attempts.iter().rev().map(|it| (it, 1));
-    for (attempt, pages) in short.chain(attempts.first().map(|it| (it, usize::MAX))) {
-        if let Some(request) = search(earlier, attempt, pages)? {
-            return Ok(Some(request));
+    only_admitted(attempts, |attempt, pages| search(earlier, attempt, pages))
+}
+
+/// Other bytes can look like a principal, so only those count whose requests are found.
+fn only_admitted(
+    attempts: &[EarlierAttempt],
+    search: impl Fn(&EarlierAttempt, usize) -> Result<Option<RequestId>>,
+) -> Result<Option<RequestId>> {
+    let mut found = BTreeMap::new();
+    for principal in BTreeSet::from_iter(attempts.iter().map(|it| &it.principal)) {
+        let own = || attempts.iter().filter(|it| it.principal == *principal);
+        // Most attempts are admitted at once or, as repeats are, never. Only a long wait needs the rest of the history.
+        let short = own().rev().map(|it| (it, 1));
+        for (attempt, pages) in short.chain(own().next().map(|it| (it, usize::MAX))) {
+            if let Some(request) = search(attempt, pages)? {
+                found.insert(principal, request);
+                break;
+            }
         }
     }
-    Ok(None)
+    let principals = BTreeSet::from_iter(found.keys());
+    ensure!(found.len() <= 1, "several principals have used that key; name one of {principals:?}");
+    Ok(found.into_values().next())
 }
 
 fn search(earlier: &Earlier, attempt: &EarlierAttempt, pages: usize) -> Result<Option<RequestId>> {
@@ -57,4 +67,20 @@ fn search(earlier: &Earlier, attempt: &EarlierAttempt, pages: usize) -> Result<O
         }
     }
     Ok(None)
+}
+
+#[test]
+fn bytes_that_only_look_like_a_principal_do_not_make_a_key_ambiguous() {
+    use crank_kernel::{ActorId, KernelId, Key, Request};
+    let (actor, key) = (ActorId::new("firm", "ada"), Key::Text("t1".into()));
+    let attempts = ["ada", "\0\u{1}"].map(|principal| {
+        let key = Request::new(principal, &key, actor.address(), "", &[]).digest();
+        let request = RequestId { kernel: KernelId(0), batch: BatchIndex(1), key };
+        EarlierAttempt { request, principal: principal.into(), until: BatchIndex(9) }
+    });
+    let of_ada =
+        only_admitted(&attempts, |it, _| Ok((it.principal == "ada").then_some(it.request)));
+    assert_eq!(of_ada.unwrap(), Some(attempts[0].request));
+    let of_both = only_admitted(&attempts, |it, _| Ok(Some(it.request)));
+    assert!(of_both.unwrap_err().to_string().contains("several principals"));
 }

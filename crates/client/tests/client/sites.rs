@@ -40,8 +40,8 @@ async fn a_list_that_lacks_kernels_is_asked_for_in_another_site() {
 async fn a_node_that_misses_a_probe_is_relayed_to_only_where_a_relay_will_do() {
     let relay = serve("a", |path| (path == "/v1/who").then(|| json!("relay")));
     let slow = serve("a", |path| {
-        while path != "/v1/who" {
-            std::thread::park();
+        if path != "/v1/who" {
+            std::thread::sleep(PATIENCE);
         }
         Some(json!("own"))
     });

@@ -263,6 +263,26 @@ fn a_request_of_an_intact_kernel_is_listed_if_only_lost_batches_have_had_its_cal
     assert_eq!(Vec::from_iter(listed), [&far], "{report:?}");
 }
 
+/// An open bug: journal/bugs/redo-fails-a-caller-whose-lost-callee-succeeds.md.
+#[test]
+#[should_panic(expected = "the callee has booked")]
+fn a_lost_callee_does_not_succeed_beside_a_caller_that_fails_for_it() {
+    let (mut cluster, [near, far]) = puppets();
+    // It panics if the count is already the greatest.
+    let ship = Call(near.clone(), vec![Add(1)]);
+    let ticket = cluster.begin(&far, &[Sleep(10), ship]);
+    cluster.drain();
+    let survive = cluster.members[0].log.len();
+    cluster.tell(&near, &[Add(i64::MAX)]);
+    cluster.pass_time(20);
+    let Fate::Finished(first) = cluster.wait(ticket) else { panic!("it is refused") };
+    assert!(!matches!(first.outcome, crank_kernel::Outcome::Returned(_)), "{first:?}");
+    let (mut after, report) = Logs::losing(&cluster, survive).recover();
+    after.drain();
+    let is_listed = report.changed.iter().any(|it| it.request == first.request);
+    assert!(is_listed || after.count(&near) == 0, "the callee has booked: {report:?}");
+}
+
 /// Its first time lies before its deadline, so it must not go by that once the deadline has passed.
 #[test]
 fn a_transfer_whose_funds_are_lost_gives_up_at_its_deadline() {

@@ -675,10 +675,12 @@ impl Part<'_, '_, '_> {
                 side.note_grant(at.0)
             }
             (Decision::Done, _) => side.note_grant(u64::MAX),
-            (Decision::Wait(_), Lines::Waits(at)) if outlasts_deadline && !is_redoing => {
-                if changes.iter().any(|it| it.1 < 0 && !side.is_expected(it.0, at.0)) {
-                    return Err(Undecided::Unannounced);
-                }
+            (Decision::Wait(_), Lines::Waits(at))
+                if outlasts_deadline
+                    && !is_redoing
+                    && changes.iter().any(|it| it.1 < 0 && !side.is_expected(it.0, at.0)) =>
+            {
+                return Err(Undecided::Unannounced);
             }
             _ => {}
         }
