@@ -31,3 +31,21 @@ A third of the simulator's shapes now draw a low `direct_packets`, which changes
 
 These had no second reader: `damage` in the kernel's `actors/tests.rs`; the oracle's wording of a circle; the order of proofs in one test of `combined/tests.rs`; and `a_difference_is_found_where_only_a_part_of_a_transaction_runs`, whose firms are now on two kernels, since a trade joins two calls to one.
 Nor had [the oracle's guided search](bugs/search-misses-the-order-of-two-senders.md).
+
+## With the work on bugs
+
+An independent check read the later changes to tests, and found these eased.
+
+| Test | What it had lost | Now |
+|---|---|---|
+| The simulator's `readers.rs` | Its first limits, and its saturated kernels | Restored, and two limits are **expected to fail:** the slowest 1% of reads of split firms wait 568 ms, against 500, and a saturated kernel is fenced for 0.353 of its time, against 0.34 |
+| `surge.rs`, a firm with thin funds | Its bounds on the busiest kernel, when [reservations](reservations.md) were taken out | **Expected to fail:** that kernel has 7.5 times the median's deliveries, against 3.5, and 3.9 times its fuel, against 2.2. A plain test bounds the fuel at 4 times |
+| `scarce_assets.rs`, a batch of 20 trades | Its count of the home's deliveries | Restored, at two for each trade. With reservations it was two in all |
+| `scarce_assets.rs`, storms | A refusal in every seed | Restored. The firm opens with 100, since one seed is never short with 300 |
+| The audit's traces of stories | Its excuses for redos covered stories with no recovery | Restored |
+| The oracle's recovery | The undos and failures of stalled tasks | Restored. Their delivery and time may rightly differ in a redo |
+| The promise check's `named-batch` | Two reads of the same batches could show different trades without being called two states | Restored |
+| The audit's `branches.rs` | One exact sum | **Still weaker:** for a root on a kernel that is not shown, any subset of its commits passes |
+| `combined/tests.rs` | The bound of a twentieth for full kernels, and the test that one slow round does not put off the next | **Still weaker:** both went with their design, and the bound is two sixths |
+
+It also found that the simulator counted a spare standby as behind even if it was then not placed, which could hold back later faults. Only one that is placed counts now.

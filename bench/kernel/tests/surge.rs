@@ -10,6 +10,7 @@ const TRADES: u64 = 30_000;
 const KERNELS: u64 = 32;
 /// What a kernel would deliver if all had the same work.
 const EVEN_DELIVERIES: u64 = 5 * TRADES / KERNELS;
+const THIN: [&str; 3] = ["--case=thin", "--rate=50000", "--headroom=16"];
 
 #[test]
 fn a_cold_start_is_over_within_half_a_second_and_its_merge_leaves_the_home_most_of_its_time() {
@@ -36,15 +37,32 @@ fn a_scarce_asset_costs_its_home_one_delivery_for_each_change_and_few_recalls() 
 #[test]
 fn a_firm_with_thin_funds_costs_its_home_a_call_and_a_commit_for_each_trade_and_recovers_from_a_pause()
  {
-    let thin = ["--case=thin", "--rate=50000", "--headroom=16"];
-    let figures = run("tidewater", &thin);
+    let figures = run("tidewater", &THIN);
     let figure = |name: &str| figures[name].as_u64().unwrap();
     assert!(figure("home_deliveries") < TRADES * 2 / 3 + EVEN_DELIVERIES / 2);
+    assert!(busiest_over_median(&figures, "fuel") < 4.0);
     assert!(figure("rejected_in_turn") > 0 && figure("refused") == 0);
     assert!(figure("rejected") < figure("rejected_in_turn") + TRADES / 100);
 
-    let figures = run("tidewater", &[&thin[..], &["--pause-ms=100"]].concat());
+    let figures = run("tidewater", &[&THIN[..], &["--pause-ms=100"]].concat());
     assert!(figures["p99_ms"].as_u64().unwrap() < 100 + 60 && figures["refused"] == 0);
+}
+
+/// This is expected to fail. See `journal/replaced-tests-format-8.md`.
+#[test]
+#[should_panic(expected = "the work is not spread")]
+fn transactions_spread_the_work_of_a_firm_with_thin_funds() {
+    let figures = run("tidewater", &THIN);
+    let [deliveries, fuel] = ["deliveries", "fuel"].map(|it| busiest_over_median(&figures, it));
+    assert!(
+        deliveries < 3.5 && fuel < 2.2,
+        "the work is not spread: {deliveries} times the median's deliveries, and {fuel} times its fuel"
+    );
+}
+
+fn busiest_over_median(figures: &Value, name: &str) -> f64 {
+    let share = |kernel: &str| figures["shares"][kernel][name].as_f64().unwrap();
+    share("busiest") / share("median")
 }
 
 /// Runs the workload with Tidewater's workflow, and gives its figures by name.

@@ -42,7 +42,8 @@ def _is_no_older(read, other):
 
 def _conflict(read, shown, other, had):
     result, before = read["body"]["result"], other["body"]["result"]
-    if read["body"]["batch"] == other["body"]["batch"] and shown == had and result != before:
+    is_same_state = shown == had or _elsewhere(read) == _elsewhere(other) and _is_no_older(read, other)
+    if read["body"]["batch"] == other["body"]["batch"] and is_same_state and result != before:
         return "one batch, two states"
     if result.get("notices", 0) < before.get("notices", 0) or not had <= shown and _is_no_older(read, other):
         return "a read that is no older has less"

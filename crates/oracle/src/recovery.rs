@@ -239,9 +239,10 @@ impl Replayed {
         let reads = story.population.final_reads();
         let actors = reads.into_iter().map(|it| format!("{}: {:?}", it.actor, read(&kernels, &it)));
         let rest = kernels.iter().map(|kernel| {
-            let brief = |it: Incident| (it.number, it.invocation, it.failure.kind, it.undos.len());
-            let [letters, stalled] = [dead_letters(kernel, 0), stalled(kernel)]
-                .map(|all| Vec::from_iter(all.into_iter().map(brief)));
+            let letter = |it: Incident| (it.number, it.invocation, it.failure.kind, it.undos);
+            let task = |it: Incident| (it.number, it.invocation, it.failure, it.undos);
+            let letters = Vec::from_iter(dead_letters(kernel, 0).into_iter().map(letter));
+            let stalled = Vec::from_iter(stalled(kernel).into_iter().map(task));
             format!("{letters:?}, {stalled:?}, {:?}", running_work(kernel))
         });
         actors.chain(rest).collect()

@@ -26,6 +26,7 @@ struct Told {
     name: String,
     logs: Vec<Vec<Batch>>,
     record: Record,
+    is_recovered: bool,
 }
 
 impl Told {
@@ -35,7 +36,7 @@ impl Told {
 
     fn of(logs: Vec<Vec<Batch>>, name: String) -> Self {
         let record = Record::run_in(APP.sandbox().clone(), &logs, Settings::new(logs.len() as u32));
-        Self { name, logs, record }
+        Self { name, logs, record, is_recovered: false }
     }
 
     fn written(text: &str) -> Self {
@@ -68,7 +69,8 @@ impl Told {
                 [seed as usize % 4];
             let logs = story(seed).with_relays().record_recovered(&APP, (loss, seed));
             let name = format!("seed {seed} after {loss:?}");
-            Self::of(logs.unwrap_or_else(|it| panic!("{name}: {it}")), name)
+            let logs = logs.unwrap_or_else(|it| panic!("{name}: {it}"));
+            Self { is_recovered: true, ..Self::of(logs, name) }
         };
         let recovered = (seeds.start..seeds.end / 2).into_par_iter().map(recovered);
         let drawn =
@@ -230,7 +232,8 @@ fn a_trace_has_its_request_all_its_events_and_timers_and_nothing_pending() {
         let by_id = BTreeMap::from_iter(deliveries.iter().map(|it| (it.id, it)));
         let causes = |it: &Delivery| {
             let cause = |it: &&Delivery| match it.source {
-                Source::Delivery(cause) => by_id.get(&cause).copied(),
+                Source::Delivery(cause) if told.is_recovered => by_id.get(&cause).copied(),
+                Source::Delivery(cause) => Some(by_id[&cause]),
                 Source::Request(_) => None,
             };
             let all = std::iter::successors(Some(by_id[&it.id]), cause);
@@ -245,8 +248,12 @@ fn a_trace_has_its_request_all_its_events_and_timers_and_nothing_pending() {
             let [traced, told_client] =
                 [trace.outcome, Some((&outcome).into())].map(|it| json!(it));
             assert_eq!(traced, told_client, "{}: {request}", told.name);
-            let admission = admissions.get(&request).filter(|_| !trace.deliveries.is_empty());
+            let admission = admissions.get(&request);
             let Some(&admission) = admission else { continue };
+            if trace.deliveries.is_empty() {
+                assert!(told.is_recovered, "{}: {request} has an empty trace", told.name);
+                continue;
+            }
             let first = first_cause(admission);
             for subject in [Subject::Request(request), Subject::Delivery(admission.id)] {
                 let (trace, name) = (auditor.trace(subject, 10_000).unwrap(), &told.name);
@@ -256,9 +263,10 @@ fn a_trace_has_its_request_all_its_events_and_timers_and_nothing_pending() {
                 let found = BTreeSet::from_iter(trace.deliveries.iter().map(|it| it.delivery.id));
                 assert_eq!(trace.deliveries.first().map(|it| it.delivery.id), first, "{name}");
                 let has_effects = |it: &&Delivery| !it.events.is_empty() || !it.alarms.is_empty();
-                // A cancel is put under its request, but a command has caused it.
+                // In a redo a cancel is put under its request, but a command has caused it.
                 let is_cancels = |it: &&Delivery| {
-                    matches!(causes(by_id[&it.id]).pop(), Some((_, Content::Cancel(_))))
+                    told.is_recovered
+                        && matches!(causes(by_id[&it.id]).pop(), Some((_, Content::Cancel(_))))
                 };
                 for it in deliveries.iter().filter(has_effects).filter(|it| !is_cancels(it)) {
                     let is_right = found.contains(&it.id) == (first_cause(it) == first);

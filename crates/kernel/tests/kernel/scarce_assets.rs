@@ -38,6 +38,10 @@ impl Market {
         Self { cluster, firm, buys, sells }
     }
 
+    fn deliveries_at_home(&self) -> u64 {
+        self.cluster.members[HOME].log.iter().map(|it| it.1.deliveries).sum()
+    }
+
     fn open_at_home(cluster: &Cluster) -> usize {
         cluster.members[HOME].kernel.open_transactions()
     }
@@ -57,9 +61,12 @@ impl Market {
 #[test]
 fn all_the_trades_of_a_batch_settle_if_the_firm_can_pay_for_them() {
     let mut market = Market::new(1000, Calm, 0);
+    let before = market.deliveries_at_home();
     let tickets = Vec::from_iter((0..20).map(|_| market.cluster.offer(&market.buys[0], 1, 40)));
     market.cluster.drain();
     assert!(tickets.iter().all(|it| verdict(market.cluster.fate(*it)) == "settled"));
+    let deliveries = market.deliveries_at_home() - before;
+    assert!(deliveries <= 2 * 20, "{deliveries} are more than a call and a commit for each");
     market.assert_ends_with(200);
 }
 
@@ -118,9 +125,8 @@ fn a_trade_is_refused_for_open_debits_only_if_those_settle() {
 
 #[test]
 fn scarce_cash_adds_up_through_storms_merges_and_splits() {
-    let mut refused = 0;
     for seed in 0..6 {
-        let mut market = Market::new(300, Stormy, seed);
+        let mut market = Market::new(100, Stormy, seed);
         let (cluster, firm) = (&mut market.cluster, format!("firm/{}", market.firm));
         let mut trades = Vec::new();
         for step in 0..150 {
@@ -135,9 +141,7 @@ fn scarce_cash_adds_up_through_storms_merges_and_splits() {
         }
         let all = trades.len();
         trades.retain(|it| verdict(&cluster.wait(it.0)) == "settled");
-        assert!(trades.len() >= all / 2, "{} settled", trades.len());
-        refused += all - trades.len();
-        market.assert_ends_with(300 + trades.iter().map(|it| it.1).sum::<i64>());
+        assert!((all / 2..all).contains(&trades.len()), "seed {seed}: {} settled", trades.len());
+        market.assert_ends_with(100 + trades.iter().map(|it| it.1).sum::<i64>());
     }
-    assert!(refused >= 6, "the cash was hardly ever short");
 }

@@ -47,16 +47,17 @@ impl Nemesis {
     fn replace_standby(&mut self, world: &mut World, kernel: KernelId) {
         let voters = world.shape.placement.group(kernel).to_vec();
         let mut standbys = world.standbys(kernel);
+        let mut spare = None;
         if standbys.nodes.len() == voters.len() {
             let site = world.shape.site(world.shape.site_of(standbys.nodes[0]));
-            let spare = site.into_iter().find(|node| !standbys.nodes.contains(node));
-            spare.inspect(|&node| self.wounds.wound(world, kernel, node));
+            spare = site.into_iter().find(|node| !standbys.nodes.contains(node));
             standbys.nodes.extend(spare);
         } else if world.is_placed(kernel) {
             standbys.nodes.remove(self.chance.index(voters.len()));
             world.probes.reach(Probe::StandbyReplaced);
         }
-        if self.wounds.can_bear(kernel, &standbys.nodes, None) {
+        if self.wounds.can_bear(kernel, &standbys.nodes, spare) {
+            spare.inspect(|&node| self.wounds.wound(world, kernel, node));
             world.place_with_standbys(kernel, voters, standbys);
         }
     }

@@ -11,8 +11,8 @@ use super::{Node, PATIENCE, Stage, call, world};
 use crate::shape::ms;
 use crate::{App, Call, Chance, Optimize, Shape};
 
-/// Two sixths of a second, and a burst.
-const SHARE_MAX: f64 = 0.4;
+/// Two sixths of a second.
+const SHARE_MAX: f64 = 0.34;
 
 /// Each kernel has a node to itself, and is the home of some firms. Their contracts are on any kernel.
 struct Exchange {
@@ -126,17 +126,28 @@ impl Exchange {
     }
 }
 
-#[test]
-fn reads_of_split_firms_on_64_kernels_leave_each_most_of_its_time() {
+fn read_split_firms() -> Figures {
     let mut exchange = Exchange::open(64, 128, 64);
     exchange.set_pace(3);
     exchange.run(256, 6_400, ms(500));
-    let figures @ Figures { fenced, reads, failed_reads, read_p99, .. } =
-        exchange.run(256, 6_400, ms(1_000));
+    exchange.run(256, 6_400, ms(1_000))
+}
+
+#[test]
+fn reads_of_split_firms_on_64_kernels_leave_each_most_of_its_time() {
+    let figures @ Figures { fenced, reads, failed_reads, read_p99, .. } = read_split_firms();
     assert!(
-        fenced < SHARE_MAX && reads > 5_000 && failed_reads == 0 && read_p99 < ms(1_000),
+        fenced < 0.3 && reads > 5_000 && failed_reads == 0 && read_p99 < ms(1_000),
         "{figures:?}"
     );
+}
+
+/// This is expected to fail. See `journal/replaced-tests-format-8.md`.
+#[test]
+#[should_panic(expected = "reads wait too long")]
+fn reads_of_split_firms_on_64_kernels_wait_under_half_a_second() {
+    let figures = read_split_firms();
+    assert!(figures.read_p99 < ms(500), "reads wait too long: {figures:?}");
 }
 
 #[test]
@@ -150,4 +161,19 @@ fn reads_of_busy_firms_do_not_halve_what_64_busy_kernels_settle() {
         "{figures:?}, against {alone:?}"
     );
     assert!(figures.reads > 100 * figures.failed_reads, "{figures:?}");
+}
+
+/// Only its last assertion is expected to fail. See `journal/replaced-tests-format-8.md`.
+#[test]
+#[should_panic(expected = "fences take over two sixths")]
+fn reads_of_busy_firms_take_two_sixths_of_64_saturated_kernels_at_most() {
+    let mut exchange = Exchange::open(64, 1_024, 0);
+    exchange.set_pace(30);
+    let [alone, _, figures] = [0, 9_600, 9_600].map(|reads| exchange.run(3_072, reads, ms(1_500)));
+    assert!(
+        figures.fenced < 0.4 && 3 * figures.settled > 2 * alone.settled,
+        "{figures:?}, against {alone:?}"
+    );
+    assert!(figures.reads > 100 * figures.failed_reads, "{figures:?}");
+    assert!(figures.fenced < SHARE_MAX, "fences take over two sixths: {figures:?}");
 }
