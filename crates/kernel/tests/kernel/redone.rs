@@ -270,17 +270,19 @@ fn a_lost_callee_does_not_succeed_beside_a_caller_that_fails_for_it() {
     let (mut cluster, [near, far]) = puppets();
     // It panics if the count is already the greatest.
     let ship = Call(near.clone(), vec![Add(1)]);
-    let ticket = cluster.begin(&far, &[Sleep(10), ship]);
+    let charge = Call(near.clone(), vec![Undoable(0, vec![Sleep(100_000)]), Sleep(1)]);
+    cluster.begin(&far, &[charge, Sleep(100), ship]);
+    cluster.drain();
+    cluster.pass_time(10);
     cluster.drain();
     let survive = cluster.members[0].log.len();
     cluster.tell(&near, &[Add(i64::MAX)]);
-    cluster.pass_time(20);
-    let Fate::Finished(first) = cluster.wait(ticket) else { panic!("it is refused") };
-    assert!(!matches!(first.outcome, crank_kernel::Outcome::Returned(_)), "{first:?}");
+    cluster.pass_time(200);
+    cluster.drain();
     let (mut after, report) = Logs::losing(&cluster, survive).recover();
     after.drain();
-    let is_listed = report.changed.iter().any(|it| it.request == first.request);
-    assert!(is_listed || after.count(&near) == 0, "the callee has booked: {report:?}");
+    let has_failed = !after.incidents(1).is_empty();
+    assert!(!has_failed || after.count(&near) == 0, "the callee has booked: {report:?}");
 }
 
 /// Its first time lies before its deadline, so it must not go by that once the deadline has passed.

@@ -231,7 +231,7 @@ fn each_recipient_that_a_transaction_destroys_has_the_events_of_its_time_in_orde
         for locker in &lockers {
             cluster.send(&Request::call("locker", locker, "take").args(&"ada").unwrap()).unwrap();
         }
-        let hand_over = Request::call("fan", &id(root, "fan", "r"), "handOver");
+        let hand_over = Request::call("fan", id(root, "fan", "r"), "handOver");
         cluster
             .send(&hand_over.args(&(id(writer, "fan", "w"), &lockers[0], &lockers[1])).unwrap())
             .unwrap();
