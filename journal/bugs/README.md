@@ -946,6 +946,7 @@ Each says whether it is open.
 - [full-disk-leaves-half-files](full-disk-leaves-half-files.md): After a full disk, `snapshot`, `history keys` and `history parquet` could not be run again.
 - [funded-trade-refused-for-a-failed-one](funded-trade-refused-for-a-failed-one.md): A funded trade was refused for one that failed.
 - [funds-wake-only-64](funds-wake-only-64.md): Ample funds woke only 64 waiters.
+- [gap-beside-running-nodes-gets-no-checkpoint](gap-beside-running-nodes-gets-no-checkpoint.md): A gap that opens while nodes run gets no checkpoint after it.
 - [go-and-java-alter-rare-values](go-and-java-alter-rare-values.md): Go and Java altered a few more values.
 - [go-and-java-give-values-that-are-not-the-actors](go-and-java-give-values-that-are-not-the-actors.md): Go and Java give values that are not the actor's.
 - [go-and-java-round-integers](go-and-java-round-integers.md): Go and Java rounded integers.
@@ -976,6 +977,7 @@ Each says whether it is open.
 - [late-transfer-is-undone-though-never-made](late-transfer-is-undone-though-never-made.md): A refused transfer ran backwards.
 - [later-event-and-reply-pass-a-commit](later-event-and-reply-pass-a-commit.md): An event or a reply passed that of a confirmed request.
 - [leader-cut-off-from-its-standbys-stays](leader-cut-off-from-its-standbys-stays.md): A leader that alone was cut off from its standbys stayed leader.
+- [line-does-not-hold-during-a-recall](line-does-not-hold-during-a-recall.md): A line does not hold during a recall.
 - [list-says-safe-but-promotion-pays-twice](list-says-safe-but-promotion-pays-twice.md): The list called a site safe to lose while no standby had the history.
 - [list-says-safe-though-a-disk-is-full](list-says-safe-though-a-disk-is-full.md): The list called a site safe to lose while a disk in another was full.
 - [list-says-safe-though-a-link-is-cut](list-says-safe-though-a-link-is-cut.md): The list called a site safe to lose while the link between the others was cut.
@@ -984,6 +986,7 @@ Each says whether it is open.
 - [long-call-starves-for-ever](long-call-starves-for-ever.md): A long call starved.
 - [lost-list-omits-reservations](lost-list-omits-reservations.md): A recovery does not list a lost request that has only made reservations.
 - [lost-store-after-a-recovery](lost-store-after-a-recovery.md): After a recovery, the manual's way to replace a lost store kept every node from starting.
+- [lost-timer-or-message-is-in-no-list](lost-timer-or-message-is-in-no-list.md): A timer or a message that only lost batches ran is in no list.
 - [many-retractions-stop-the-sink](many-retractions-stop-the-sink.md): Many retractions stopped a sink.
 - [many-sends-then-a-call-take-minutes](many-sends-then-a-call-take-minutes.md): Thousands of messages and then a call block their receiver.
 - [memory-image-is-not-sealed](memory-image-is-not-sealed.md): A module's first instance failed now and then.
@@ -1034,6 +1037,7 @@ Each says whether it is open.
 - [recovery-fails-at-the-seal-after-a-slow-probe](recovery-fails-at-the-seal-after-a-slow-probe.md): A recovery fails at the seal if a node has missed one probe.
 - [recovery-fills-the-disks-it-installs-on](recovery-fills-the-disks-it-installs-on.md): A recovery fills the disks that it installs on.
 - [recovery-forgets-a-close](recovery-forgets-a-close.md): A recovery forgot a close that its survivor had missed.
+- [recovery-gives-events-to-the-wrong-owner](recovery-gives-events-to-the-wrong-owner.md): After a forced recovery, events go to the wrong owner of a name.
 - [recovery-gives-kernels-to-unknown-nodes](recovery-gives-kernels-to-unknown-nodes.md): A recovery gave kernels to nodes that it had not asked.
 - [recovery-goes-by-the-operators-clock](recovery-goes-by-the-operators-clock.md): A recovery dated its revocation by the operator's clock.
 - [recovery-inherits-from-an-absent-store](recovery-inherits-from-an-absent-store.md): A recovery inherited from a store that was away.

@@ -125,7 +125,7 @@ impl Gateway {
         let current = self.current(self.timeout).await?;
         let endpoint = |Node { id, url, .. }: &Node| {
             let own = url.as_ref().map_or(Ok(current.clone()), |url| current.sibling(url));
-            Ok((*id, own.map_err(Problem::from)?.for_node(*id)))
+            Ok((*id, own.map_err(Problem::from)?))
         };
         nodes.iter().map(endpoint).collect()
     }

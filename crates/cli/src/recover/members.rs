@@ -113,7 +113,10 @@ impl<'a> Members<'a> {
             endpoints.keys().zip(runtime.block_on(join_all(endpoints.values().map(state))))
         {
             match answer {
-                Ok(state) => states.push(state),
+                Ok(state) if state.node == *node => states.push(state),
+                Ok(NodeState { node: other, .. }) => {
+                    silent.push(format!("\n  node {node}: node {other} answers at its address"));
+                }
                 Err(error) => silent.push(format!("\n  node {node}: {error}")),
             }
         }
