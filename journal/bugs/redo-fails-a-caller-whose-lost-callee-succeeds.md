@@ -9,3 +9,5 @@ Found by an independent check of the recovery. **Open.**
 **So far** the request [is listed](task-of-an-answered-request-is-in-no-list.md) under `in_doubt`, and has an incident.
 
 **To try.** If a surviving step has heard a lost callee fail, give the callee that failure without a run.
+
+**Test.** `a_lost_callee_does_not_succeed_beside_a_caller_that_fails_for_it` is expected to fail.
