@@ -402,3 +402,31 @@ fn a_transfer_behind_a_place_whose_root_is_away_does_not_blame_its_parties() {
     let lines = cluster.wait(young).result::<Report>().lines;
     assert!(lines[0].contains(SHORT), "a healthy party is blamed: {lines:?}");
 }
+
+#[test]
+#[should_panic(expected = "too little cash")]
+fn a_younger_change_does_not_pass_one_that_waits_for_a_recall() {
+    let (mut cluster, [ada, _]) = firm_with_a_branch_away();
+    let due = cluster.time.0 + 300;
+    let old = wait_in(&mut cluster, &ada, "work", ApplyUntil(-70, due + 1000));
+    wait_in(&mut cluster, &ada, "work", ApplyUntil(-31, due));
+    pass(&mut cluster, due, 2000);
+    cluster.network.cut_off = None;
+    assert_ends(&mut cluster, old, MADE);
+}
+
+#[test]
+#[should_panic(expected = "both were paid")]
+fn late_funds_do_not_pay_behind_an_older_change_that_is_paid_after_its_deadline() {
+    let (mut cluster, [ada, _]) = firm_with_a_branch_away();
+    let due = cluster.time.0 + 3000;
+    let both = [ApplyUntil(-90, due - 2000), ApplyUntil(-50, due)]
+        .map(|it| wait_in(&mut cluster, &ada, "work", it));
+    pass(&mut cluster, due - 2000, 100);
+    pass(&mut cluster, due, 2000);
+    cluster.deal(&ada, &[Apply(100)]);
+    pass(&mut cluster, due, 3000);
+    cluster.network.cut_off = None;
+    let lines = both.map(|it| cluster.wait(it).result::<Report>().lines);
+    assert!(lines.iter().any(|it| it[0] != MADE), "both were paid");
+}
