@@ -26,6 +26,7 @@ struct Told {
     name: String,
     logs: Vec<Vec<Batch>>,
     record: Record,
+    is_recovered: bool,
 }
 
 impl Told {
@@ -35,11 +36,20 @@ impl Told {
 
     fn of(logs: Vec<Vec<Batch>>, name: String) -> Self {
         let record = Record::run_in(APP.sandbox().clone(), &logs, Settings::new(logs.len() as u32));
-        Self { name, logs, record }
+        Self { name, logs, record, is_recovered: false }
     }
 
     fn written(text: &str) -> Self {
         Self::new(text.into(), &text.parse().unwrap())
+    }
+
+    /// The same after recoveries that lose nothing, each with another cut.
+    fn redone(text: &str) -> impl ParallelIterator<Item = Self> {
+        (0..40).into_par_iter().map(move |seed| {
+            let loss = [Loss::Nothing, Loss::NothingTwice][seed as usize % 2];
+            let logs = text.parse::<Story>().unwrap().record_recovered(&APP, (loss, seed));
+            Self::of(logs.unwrap(), format!("{text}\nseed {seed} after {loss:?}"))
+        })
     }
 
     /// Requests move to the kernel of a crowded cell, while a workflow sleeps there across several checkpoints.
@@ -68,7 +78,8 @@ impl Told {
                 [seed as usize % 4];
             let logs = story(seed).with_relays().record_recovered(&APP, (loss, seed));
             let name = format!("seed {seed} after {loss:?}");
-            Self::of(logs.unwrap_or_else(|it| panic!("{name}: {it}")), name)
+            let logs = logs.unwrap_or_else(|it| panic!("{name}: {it}"));
+            Self { is_recovered: true, ..Self::of(logs, name) }
         };
         let recovered = (seeds.start..seeds.end / 2).into_par_iter().map(recovered);
         let drawn =
@@ -230,7 +241,8 @@ fn a_trace_has_its_request_all_its_events_and_timers_and_nothing_pending() {
         let by_id = BTreeMap::from_iter(deliveries.iter().map(|it| (it.id, it)));
         let causes = |it: &Delivery| {
             let cause = |it: &&Delivery| match it.source {
-                Source::Delivery(cause) => by_id.get(&cause).copied(),
+                Source::Delivery(cause) if told.is_recovered => by_id.get(&cause).copied(),
+                Source::Delivery(cause) => Some(by_id[&cause]),
                 Source::Request(_) => None,
             };
             let all = std::iter::successors(Some(by_id[&it.id]), cause);
@@ -245,8 +257,12 @@ fn a_trace_has_its_request_all_its_events_and_timers_and_nothing_pending() {
             let [traced, told_client] =
                 [trace.outcome, Some((&outcome).into())].map(|it| json!(it));
             assert_eq!(traced, told_client, "{}: {request}", told.name);
-            let admission = admissions.get(&request).filter(|_| !trace.deliveries.is_empty());
+            let admission = admissions.get(&request);
             let Some(&admission) = admission else { continue };
+            if trace.deliveries.is_empty() {
+                assert!(told.is_recovered, "{}: {request} has an empty trace", told.name);
+                continue;
+            }
             let first = first_cause(admission);
             for subject in [Subject::Request(request), Subject::Delivery(admission.id)] {
                 let (trace, name) = (auditor.trace(subject, 10_000).unwrap(), &told.name);
@@ -256,9 +272,10 @@ fn a_trace_has_its_request_all_its_events_and_timers_and_nothing_pending() {
                 let found = BTreeSet::from_iter(trace.deliveries.iter().map(|it| it.delivery.id));
                 assert_eq!(trace.deliveries.first().map(|it| it.delivery.id), first, "{name}");
                 let has_effects = |it: &&Delivery| !it.events.is_empty() || !it.alarms.is_empty();
-                // A cancel is put under its request, but a command has caused it.
+                // In a redo a cancel is put under its request, but a command has caused it.
                 let is_cancels = |it: &&Delivery| {
-                    matches!(causes(by_id[&it.id]).pop(), Some((_, Content::Cancel(_))))
+                    told.is_recovered
+                        && matches!(causes(by_id[&it.id]).pop(), Some((_, Content::Cancel(_))))
                 };
                 for it in deliveries.iter().filter(has_effects).filter(|it| !is_cancels(it)) {
                     let is_right = found.contains(&it.id) == (first_cause(it) == first);
@@ -267,6 +284,54 @@ fn a_trace_has_its_request_all_its_events_and_timers_and_nothing_pending() {
             }
         }
     });
+}
+
+#[test]
+fn a_trace_has_the_cancels_that_a_recovery_redid_on_any_kernel_and_no_others() {
+    let redone = Content::Cancel("end it as at first".into());
+    for request in [
+        "relay c0 sleep 9000",
+        "relay c0 relay c1 { relay c2 { sleep 9000 } }",
+        "saga c0 work p0 { hold -1 } work p1 { hold -9 wait 9000 }",
+    ] {
+        let story = format!(
+            "kernels 3\ncell c0\ncell c1\ncell c2\npurse p0 5\npurse p1 5\n\
+             at 9 r1 {request}\nat 9 r2 {request}\nat 40 cancel r1\nat 40 cancel r2\n\
+             at 90 last run c0 set"
+        );
+        let check = |told: Told| {
+            let mut traced = Vec::new();
+            for (request, (_, outcome)) in told.answers() {
+                let trace = told.record.auditor(2).trace(Subject::Request(request), 999).unwrap();
+                let outcome = crank_audit::OutcomeView::from(&outcome);
+                assert_eq!(json!(trace.outcome), json!(outcome), "{}", told.name);
+                assert!(trace.pending.is_empty(), "{}: {:?}", told.name, trace.pending);
+                traced.extend(trace.deliveries.iter().map(|it| it.delivery.id));
+            }
+            let all = told.record.deliveries.iter();
+            let cancels = all.filter(|it| it.content == redone && it.handler.is_some());
+            let counts = cancels.map(|it| traced.iter().filter(|id| **id == it.id).count());
+            let counts = Vec::from_iter(counts);
+            assert!(counts.iter().all(|it| *it == 1), "{}: {counts:?}", told.name);
+            counts.len()
+        };
+        assert!(Told::redone(&story).map(check).sum::<usize>() > 0, "none was redone: {story}");
+    }
+}
+
+#[test]
+fn an_earlier_trace_goes_on_past_wakes_that_waited_for_their_turns_in_a_redo() {
+    let check = |told: Told| {
+        let deliveries = &told.record.deliveries;
+        let last_admission = deliveries.iter().rfind(|it| it.admitted.is_some()).unwrap();
+        let Delivery { id, admitted, .. } = *last_admission;
+        let auditor = told.record.auditor(1);
+        let sequels = auditor.traces_after_upgrade(admitted, (id.kernel, vec![id]), 99).unwrap();
+        assert!(matches!(&sequels[..], [(_, it)] if it.outcome.is_some()), "{}", told.name);
+        deliveries.iter().any(|it| it.is_held_back)
+    };
+    let story = "kernels 1\ncell c0\nat 9 r1 relay c0 sleep 30";
+    assert!(Told::redone(story).map(check).filter(|it| *it).count() > 0, "no wake has waited");
 }
 
 #[test]
