@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
-use crank_kernel::{BatchIndex, KernelId};
+use crank_kernel::{Batch, BatchIndex, KernelId};
 use crank_node::{NodeId, Remnant};
 use crank_storage::Inventory;
 use rayon::prelude::*;
@@ -49,6 +49,31 @@ impl Copy {
             || !self.log.entries.is_empty()
             || !Inventory::decode(&self.inventory).is_ok_and(is_empty)
     }
+
+    /// How far its log alone holds the history, from the first batch on.
+    fn logged_from_start(&self) -> BatchIndex {
+        let entries = self.log.entries.iter().zip(1..);
+        let whole = entries
+            .take_while(|(it, nth)| it.position.index.0 == *nth && Batch::is_intact(&it.batch));
+        BatchIndex(whole.count() as u64)
+    }
+}
+
+/// Until a kernel's first checkpoint is kept, nothing shows that its segments are history, and its logs still have their batches.
+/// Such segments are left out. One that no log covers stays, so that its batches are not lost in silence.
+fn prefer_logs_to_unconfirmed_segments(copies: &mut [Copy]) {
+    let unconfirmed = |copy: &Copy| {
+        let inventory = Inventory::decode(&copy.inventory).ok();
+        inventory.filter(|it| it.manifest.is_none() && it.tail.is_none() && it.spans.is_empty())
+    };
+    let Some(inventories) = copies.iter().map(unconfirmed).collect::<Option<Vec<_>>>() else {
+        return;
+    };
+    let logged = copies.iter().map(Copy::logged_from_start).max().unwrap_or_default();
+    for (copy, mut inventory) in copies.iter_mut().zip(inventories) {
+        inventory.spares.retain(|it| it.last > logged);
+        copy.inventory = inventory.encode();
+    }
 }
 
 impl Sources {
@@ -78,6 +103,7 @@ impl Sources {
             let first = copies.iter().position(Copy::has_any).unwrap_or(0);
             let mut places = 0..;
             copies.retain(|it| places.next() == Some(first) || it.has_any());
+            prefer_logs_to_unconfirmed_segments(&mut copies);
             Ok(copies)
         };
         let copies = (0..kernels)

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use bytes::Bytes;
 use crank_audit::{Exported, Origin, Progress, Recovery, RecoveryError, SnapshotCut, Sources};
 use crank_kernel::KernelId;
-use crank_node::NodeId;
+use crank_node::{Entry, NodeId, Position, Remnant};
 use crank_storage::{Inventory, MemoryStore, Store, StoreError};
 
-use crate::script::SANDBOX;
+use crate::script::{SANDBOX, SPAN};
 use crate::{Cluster, SCRIPTS, restore, settings};
 
 /// One node, whose kernel 0 has caught up from a checkpoint, and has yet to fetch its history.
@@ -118,4 +118,58 @@ fn nodes_that_have_nothing_of_a_kernel_are_asked_for_no_file() {
     let store = MemoryStore::default();
     recover(Crowd(Cluster::new(&SCRIPTS, &[30; 3])), Arc::new(store.clone())).unwrap();
     restore(&store, 0, None).unwrap();
+}
+
+/// One node, which was killed after it had sealed its first segment and before it kept that checkpoint. Its logs have so many batches.
+struct BeforeFirstCheckpoint(Cluster, usize);
+
+impl BeforeFirstCheckpoint {
+    fn with_logs_of(batches: usize) -> Self {
+        let cluster = Cluster::new(&SCRIPTS, &[SPAN as usize]);
+        cluster.0[0].iter().for_each(|(store, _)| store.delete("checkpoint").unwrap());
+        Self(cluster, batches)
+    }
+}
+
+impl Origin for BeforeFirstCheckpoint {
+    fn kernels(&self) -> u32 {
+        self.0.kernels()
+    }
+
+    fn replicas(&self, _: KernelId) -> Vec<NodeId> {
+        vec![NodeId(1)]
+    }
+
+    fn inventory(&self, node: NodeId, kernel: KernelId) -> io::Result<Bytes> {
+        self.0.inventory(node, kernel)
+    }
+
+    fn holding(&self, node: NodeId, kernel: KernelId) -> io::Result<(Bytes, Remnant)> {
+        let entries = SCRIPTS[kernel.0 as usize][..self.1].iter().map(|it| Entry {
+            position: Position { index: it.index, ..Position::default() },
+            batch: it.batch.clone(),
+        });
+        let log = Remnant { entries: entries.collect(), ..Remnant::default() };
+        Ok((self.inventory(node, kernel)?, log))
+    }
+
+    fn file(&self, node: NodeId, kernel: KernelId, name: &str) -> io::Result<Bytes> {
+        self.0.file(node, kernel, name)
+    }
+}
+
+#[test]
+fn a_survivor_that_had_yet_to_keep_its_first_checkpoint_is_recovered_from_its_log() {
+    let logged = SPAN + 2;
+    let survivor = BeforeFirstCheckpoint::with_logs_of(logged as usize);
+    let written = recover(survivor, Arc::new(MemoryStore::default())).unwrap();
+    assert!(written.short.is_empty(), "{written:?}");
+    assert!(written.kernels.iter().all(|it| it.batch.0 > logged), "{written:?}");
+}
+
+#[test]
+fn a_segment_that_neither_a_checkpoint_nor_a_log_vouches_for_stops_a_recovery() {
+    let survivor = BeforeFirstCheckpoint::with_logs_of(SPAN as usize - 1);
+    let error = recover(survivor, Arc::new(MemoryStore::default())).unwrap_err();
+    assert!(error.to_string().contains("may have been given up"), "{error}");
 }
