@@ -40,8 +40,9 @@ type nodes struct {
 	mixed, failure *Problem
 	// changed is closed and replaced whenever a probe ends.
 	changed chan struct{}
-	// near has those to which it returns, and order all of them in their turns.
-	near, order []int
+	// near has those of its site, first those that were given before them and were silent, and order
+	// all of them in their turns.
+	near, first, order []int
 	// nextReturn is the time from which the near ones may be asked again.
 	nextReturn time.Time
 }
@@ -58,16 +59,24 @@ func newNodes(urls []string, probe func(string, string) (identity, *Problem)) *n
 func (n *nodes) choose() (url, cluster string) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if n.isAway() && time.Now().After(n.nextReturn) {
+	if len(n.nearer()) > 0 && time.Now().After(n.nextReturn) {
 		n.nextReturn = time.Now().Add(returnInterval)
-		for _, node := range n.near {
+		for _, node := range n.nearer() {
 			go n.returnTo(node)
 		}
 	}
 	return n.urls[n.current], n.cluster
 }
 
-func (n *nodes) isAway() bool { return len(n.near) > 0 && placeOf(n.current, n.near) < 0 }
+// nearer returns those that it would rather use than the current one.
+func (n *nodes) nearer() []int {
+	if placeOf(n.current, n.first) >= 0 {
+		return nil
+	} else if placeOf(n.current, n.near) >= 0 {
+		return n.first
+	}
+	return append(append([]int{}, n.first...), n.near...)
+}
 
 func placeOf(node int, nodes []int) int {
 	for place, each := range nodes {
@@ -83,7 +92,7 @@ func (n *nodes) returnTo(node int) {
 	found, problem := n.probe(n.urls[node], "/readyz")
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
-	if problem == nil && found.cluster == n.cluster && n.isAway() {
+	if problem == nil && found.cluster == n.cluster && placeOf(node, n.nearer()) >= 0 {
 		n.current, n.silent[node] = node, false
 	}
 }
@@ -112,8 +121,8 @@ func (n *nodes) decide() {
 	n.order = append(append(append(n.order, n.near...), far...), rest...)
 	n.current, n.isDecided = n.order[0], true
 	// The first addresses may be all of its own site.
-	if own != "" && len(silent) > 0 {
-		n.near = silent
+	if own != "" {
+		n.first = silent
 	}
 }
 

@@ -9,9 +9,14 @@ import (
 )
 
 func TestAClientKeepsToItsSiteAndReturnsToIt(t *testing.T) {
+	keepsToItsSite(t, "near1", "far1", "near2", "far2")
+	keepsToItsSite(t, "dead", "near1", "far1", "near2", "far2")
+}
+
+func keepsToItsSite(t *testing.T, urls ...string) {
 	var serves atomic.Bool
-	n := newNodes([]string{"near1", "far1", "near2", "far2"}, func(url, target string) (identity, *Problem) {
-		if target == "/readyz" && !serves.Load() {
+	n := newNodes(urls, func(url, target string) (identity, *Problem) {
+		if url == "dead" || target == "/readyz" && !serves.Load() {
 			return identity{}, unsent("not yet")
 		}
 		return identity{"a", url[:len(url)-1]}, nil

@@ -2,6 +2,7 @@ import com.sun.net.httpserver.HttpServer;
 import crankworks.*;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
@@ -14,14 +15,24 @@ final class Sites {
   private static volatile boolean nearServes;
 
   public static void main(String[] arguments) throws Exception {
-    var config = new Config(serve("near"), serve("far"), serve("near"), serve("far"));
+    try (var dead = new Socket()) {
+      dead.bind(new InetSocketAddress("127.0.0.1", 0));
+      String[] urls = {serve("near"), serve("far"), serve("near"), serve("far")};
+      String first = "http://127.0.0.1:" + dead.getLocalPort();
+      var behindADeadOne = new Config(first, urls[0], urls[1], urls[2], urls[3]);
+      System.exit(keepsToItsSite(new Config(urls)) && keepsToItsSite(behindADeadOne) ? 0 : 1);
+    }
+  }
+
+  private static boolean keepsToItsSite(Config config) throws InterruptedException {
+    nearServes = false;
     var client = new Client(config).withTimeout(Duration.ofMillis(Long.MAX_VALUE));
     boolean hasKeptToIt = call(client).equals(List.of("near", "near", "far"));
     nearServes = true;
     while (hasKeptToIt && !call(client).equals(List.of("near"))) {
       Thread.sleep(50);
     }
-    System.exit(hasKeptToIt ? 0 : 1);
+    return hasKeptToIt;
   }
 
   /** The sites that one call is sent to. */

@@ -73,11 +73,15 @@ class Sites(unittest.TestCase):
                 self.assertRaises(Error, client.send, CALL)
             self.assertEqual(asked, ["near", "near", "far"])
 
-        with mock.patch("crankworks._nodes.RETURN_INTERVAL_S", 0.2), Client(urls) as client:
-            self.assertRaises(Error, client.send, CALL)
-            asked.clear()
-            while "near" not in asked:
+        dead = socket.socket()
+        self.addCleanup(dead.close)
+        dead.bind(("127.0.0.1", 0))
+        for given in urls, [f"http://127.0.0.1:{dead.getsockname()[1]}", *urls]:
+            with mock.patch("crankworks._nodes.RETURN_INTERVAL_S", 0.2), Client(given) as client:
                 self.assertRaises(Error, client.send, CALL)
+                asked.clear()
+                while "near" not in asked:
+                    self.assertRaises(Error, client.send, CALL)
 
 
 class Attempts(unittest.TestCase):

@@ -37,8 +37,10 @@ export class Nodes {
   readonly #attemptLimitMs: number;
   readonly #probes: Probes;
   #cluster: string | undefined;
-  /** The addresses to which it returns. */
+  /** The addresses in its site, if there are others too. */
   #near: string[] | undefined;
+  /** Those that were given before them, and were silent. */
+  #first: string[] = [];
   #nextReturnMs = 0;
   #hasProbed = false;
   #isClosed = false;
@@ -99,21 +101,26 @@ export class Nodes {
     if (!near.includes(this.current)) this.current = near[Math.floor(Math.random() * near.length)]!;
     // The other sites get their turns only after this one's nodes.
     if (near.length < answering.length) [this.#near, this.#urls] = [near, [...new Set([this.current, ...near, ...this.#urls])]];
-    this.#near = this.#probes.givenBefore(answering) ?? this.#near;
+    this.#first = this.#probes.givenBefore(answering);
     [this.#cluster, this.#hasProbed] = [cluster, true];
+  }
+
+  /** The addresses that it would rather use than the current one. */
+  #nearer(): string[] {
+    if (this.#first.includes(this.current)) return [];
+    return this.#near?.includes(this.current) === false ? [...this.#first, ...this.#near] : this.#first;
   }
 
   /** Goes back, in the background, to the first node of its own site that serves. */
   #tryToReturn(): void {
-    const isAway = () => this.#near?.includes(this.current) === false;
-    if (!isAway() || performance.now() < this.#nextReturnMs) return;
+    if (this.#nearer().length === 0 || performance.now() < this.#nextReturnMs) return;
     this.#nextReturnMs = performance.now() + RETURN_INTERVAL_MS;
-    for (const url of this.#near!) {
+    for (const url of this.#nearer()) {
       const request = this.#request(url, { method: "GET", target: "/readyz", isEndless: true, signal: AbortSignal.timeout(RETURN_INTERVAL_MS) });
       request.on("socket", (socket) => socket.unref()).on("error", () => {});
       request.end().on("response", (response) => {
         response.destroy();
-        if (response.statusCode !== 200 || clusterOf(response) !== this.#cluster || !isAway()) return;
+        if (response.statusCode !== 200 || clusterOf(response) !== this.#cluster || !this.#nearer().includes(url)) return;
         this.#probes.silent.delete(url);
         this.current = url;
       });

@@ -75,9 +75,9 @@ export class Probes {
   }
 
   /** The addresses before all of these, which may be all of the client's own site. */
-  givenBefore(urls: string[]): string[] | undefined {
+  givenBefore(urls: string[]): string[] {
     const first = this.urls.findIndex((it) => urls.includes(it));
-    return first > 0 && this.#sites.get(this.urls[first]!) ? this.urls.slice(0, first) : undefined;
+    return first > 0 && this.#sites.get(this.urls[first]!) ? this.urls.slice(0, first) : [];
   }
 
   async #change(limitMs: number, signal?: AbortSignal): Promise<void> {

@@ -49,6 +49,7 @@ test("the nodes of the first address's site are tried first, and again", async (
   const asked: string[] = [];
   const urlIn = async (site: string) => {
     const server = createServer((request, response) => {
+      if (site === "dead") return void request.socket.destroy();
       if (request.method === "GET") return void response.writeHead(200, { "crank-cluster": "a", "crank-site": site }).end();
       const [status, body] = problem(site === "near" ? 503 : 401);
       asked.push(site);
@@ -63,9 +64,11 @@ test("the nodes of the first address's site are tried first, and again", async (
     await assert.rejects(new Client({ urls, timeoutMs: 180_000 }).send(CALL), { outcome: "refused" });
     assert.deepEqual(asked.splice(0), ["near", "near", "far"]);
   }
-  const client = new Client({ urls, timeoutMs: 180_000 });
-  await assert.rejects(client.send(CALL));
-  for (asked.length = 0; !asked.includes("near"); ) await assert.rejects(client.send(CALL));
+  for (const given of [urls, [await urlIn("dead"), ...urls]]) {
+    const client = new Client({ urls: given, timeoutMs: 180_000 });
+    await assert.rejects(client.send(CALL));
+    for (asked.length = 0; !asked.includes("near"); ) await assert.rejects(client.send(CALL));
+  }
 });
 
 test("a call is refused only if every attempt was", async () => {

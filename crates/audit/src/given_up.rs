@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crank_kernel::{
-    Batch, BatchIndex, Fault, Hash, Input, KernelId, Outputs, RecoveryInput, Redo, RequestId,
+    Batch, BatchIndex, Era, Fault, Hash, Input, KernelId, Outputs, RecoveryInput, Redo, RequestId,
 };
 use crank_storage::segment::Span;
 
@@ -83,10 +83,34 @@ impl Auditor<'_> {
         &self,
         request: RequestId,
     ) -> Result<Option<(BatchIndex, Redo)>, Finding> {
-        self.search_redo((request.kernel, request.batch), |index, input| match input {
-            Input::Redo(redo) if id_of(request.kernel, &redo) == request => Some((index, *redo)),
-            _ => None,
-        })
+        self.search_redo((request.kernel, request.batch), redos_of(request))
+    }
+
+    /// The same for a request that came from a client's record. Its own batch was lost, so that number is of the redo's era already.
+    pub(crate) fn addition_of(
+        &self,
+        request @ RequestId { kernel, .. }: RequestId,
+    ) -> Result<Option<(BatchIndex, Redo)>, Finding> {
+        let outline = self.history.outline(kernel)?;
+        let batch = request.batch.min(outline.end());
+        let Some(span) = outline.span(batch) else { return Ok(None) };
+        let own = self.era_at(kernel, span, batch)?;
+        if own == Era::default() {
+            return Ok(None);
+        }
+        let is_earlier = |span, index| self.era_at(kernel, span, index).is_ok_and(|it| it < own);
+        let spans = Vec::from_iter(outline.spans.into_iter().filter(|it| it.last > outline.seam));
+        let spans = &spans[spans.partition_point(|&span| is_earlier(span, span.last))..];
+        let Some(&span) = spans.first() else { return Ok(None) };
+        let batches = Vec::from_iter((span.first.0..=span.last.0).map(BatchIndex));
+        let earlier = batches.partition_point(|&index| is_earlier(span, index));
+        let after = BatchIndex(span.first.0 - 1 + earlier as u64);
+        self.search_to_end_of_redo((kernel, after), spans, redos_of(request))
+    }
+
+    fn era_at(&self, kernel: KernelId, span: Span, index: BatchIndex) -> Result<Era, Finding> {
+        let summary = self.history.segment(kernel, span)?.summary(index);
+        summary.map(|it| it.era).map_err(|it| Finding::in_file(kernel, index, &span.name(), it))
     }
 
     /// Looks through the inputs of the first redo after a batch, and gives the last that it finds.
@@ -99,12 +123,7 @@ impl Auditor<'_> {
         let spans = Vec::from_iter(
             outline.spans.iter().copied().filter(|it| it.last >= after && it.last > outline.seam),
         );
-        let era = |span: Span, index| {
-            let summary = self.history.segment(kernel, span)?.summary(index);
-            summary
-                .map(|it| it.era)
-                .map_err(|damage| Finding::in_file(kernel, index, &span.name(), damage))
-        };
+        let era = |span, index| self.era_at(kernel, span, index);
         let (Some(&first), Some(&last)) = (spans.first(), spans.last()) else { return Ok(None) };
         let own = era(first, after.max(first.first))?;
         if era(last, last.last)? == own {
@@ -173,6 +192,13 @@ impl Auditor<'_> {
 /// The id that a request keeps in a redo.
 pub(crate) fn id_of(kernel: KernelId, redo: &Redo) -> RequestId {
     RequestId { kernel, batch: redo.admitted, key: redo.request.digest() }
+}
+
+fn redos_of(request: RequestId) -> impl Fn(BatchIndex, Input) -> Option<(BatchIndex, Redo)> {
+    move |index, input| match input {
+        Input::Redo(redo) if id_of(request.kernel, &redo) == request => Some((index, *redo)),
+        _ => None,
+    }
 }
 
 /// A batch as it first was, however many recoveries have given it up.

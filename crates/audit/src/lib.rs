@@ -88,7 +88,7 @@ pub use sequel::Sequel;
 pub use signatures::Signed;
 pub use snapshot::{CUT_TABLES, SnapshotCut, SnapshotReader, SnapshotRows};
 pub use tables::Tabulated;
-pub use trace::{Branch, EarlierAttempt, Pending, Subject, Trace};
+pub use trace::{Branch, EarlierAttempt, LaterCommands, Pending, Subject, Trace};
 pub use verdict::{End, Finding, Replayed, Streams, Verdict};
 pub use view::{
     AlarmView, CallView, Change, DeliveryView, EventView, FetchView, Json, LogView, MessageView,

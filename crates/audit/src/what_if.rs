@@ -43,6 +43,7 @@ pub struct Difference {
 pub struct ConductView {
     pub writes: Vec<WriteView>,
     pub amounts: Vec<AmountView>,
+    pub calls_taken_back: Vec<u32>,
     pub sends: Vec<SentView>,
     pub alarms: Vec<AlarmView>,
     pub cancelled: Vec<TimerView>,
@@ -164,6 +165,7 @@ impl Difference {
         let view = |conduct: &Conduct| ConductView {
             writes: conduct.writes.iter().map(|it| WriteView::of(it, actor, legend)).collect(),
             amounts: conduct.amounts.iter().map(amount).collect(),
+            calls_taken_back: conduct.calls_taken_back.clone(),
             sends: conduct.sends.iter().map(Into::into).collect(),
             alarms: conduct.alarms.iter().map(Into::into).collect(),
             cancelled: conduct.cancelled.iter().map(timer).collect(),

@@ -263,10 +263,11 @@ impl<'a> Run<'a> {
             }
             Op::Join | Op::Arms => {
                 let joined = step.body.0.iter().filter(|_| step.op == Op::Join);
-                let failed = self.deliver_sends(actor, &Vec::from_iter(joined.map(callee_of)));
+                // If that fails, each call delivers its own.
+                self.deliver_sends(actor, &Vec::from_iter(joined.map(callee_of)));
                 for (path, call) in step.body.steps(path) {
                     let job = notes.job(&path, &call.body);
-                    let ending = failed.clone().unwrap_or_else(|| self.call(actor, call, &job));
+                    let ending = self.call(actor, call, &job);
                     is_good &= note_reply(notes, &path, &ending) || call.is_caught;
                 }
             }

@@ -39,6 +39,7 @@ class Nodes:
         self._cluster: str | None = None
         self._has_probed = False
         self._near = self._urls
+        self._first: list[str] = []
         self._next_return_at = 0.0
         self._probes = Probes(self._urls, self._connections)
 
@@ -56,9 +57,9 @@ class Nodes:
         if not self._has_probed:
             limit_s = self._probe(limit_s)
         self._probes.check()
-        if self.current not in self._near and time.monotonic() >= self._next_return_at:
+        if time.monotonic() >= self._next_return_at and (nearer := self._nearer()):
             self._next_return_at = time.monotonic() + RETURN_INTERVAL_S
-            for url in self._near:
+            for url in nearer:
                 threading.Thread(target=self._return_to, args=[url], daemon=True).start()
         if not message.is_endless:
             limit_s = min(limit_s, self._attempt_limit_s)
@@ -105,12 +106,18 @@ class Nodes:
             if len(near) < len(answering):
                 self._near = near
                 self._urls = sorted(self._urls, key=lambda it: (it != self.current, it not in near))
-            self._near = self._probes.given_before(answering) or self._near
+            self._first = self._probes.given_before(answering)
             self._cluster, self._has_probed = cluster, True
         return max(0.001, deadline - time.monotonic())
 
+    def _nearer(self) -> list[str]:
+        """The addresses that it would rather use than the current one."""
+        if self.current in self._first:
+            return []
+        return self._first if self.current in self._near else self._first + self._near
+
     def _return_to(self, url: str) -> None:
-        if self._probes.serves(url, self._cluster) and self.current not in self._near:
+        if self._probes.serves(url, self._cluster) and url in self._nearer():
             self._probes.silent.discard(url)
             self.current = url
 

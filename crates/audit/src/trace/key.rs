@@ -34,14 +34,8 @@ impl Auditor<'_> {
         principal: Option<&str>,
     ) -> Result<RequestId, AuditError> {
         let (_, kernel) = self.locate(actor)?;
-        let (Outline { mut spans, seam, .. }, mut attempts) =
-            (self.history.outline(kernel)?, Vec::new());
-        spans.retain(|span| span.last > seam);
-        let search = |&span: &Span| self.attempts_in((kernel, span), actor, key);
-        for found in in_turns(&spans, self.budget.jobs.get(), search) {
-            attempts
-                .extend(found?.into_iter().filter(|(_, by)| principal.is_none_or(|it| it == by)));
-        }
+        let mut attempts = self.attempts(kernel, actor, key)?;
+        attempts.retain(|(_, by)| principal.is_none_or(|it| it == by));
         let principals: BTreeSet<_> = attempts.iter().map(|(_, by)| by).collect();
         if principals.len() > 1 {
             let words =
@@ -61,6 +55,33 @@ impl Auditor<'_> {
             }
         }
         Err(self.absent(words))
+    }
+
+    /// Who has used a key since the last upgrade.
+    pub fn principals_with_key(
+        &self,
+        actor: &ActorId,
+        key: &Key,
+    ) -> Result<BTreeSet<String>, AuditError> {
+        let (_, kernel) = self.locate(actor)?;
+        Ok(self.attempts(kernel, actor, key)?.into_iter().map(|(_, by)| by).collect())
+    }
+
+    /// Those since the last upgrade, oldest first, each with its principal.
+    fn attempts(
+        &self,
+        kernel: KernelId,
+        actor: &ActorId,
+        key: &Key,
+    ) -> Result<Vec<(Attempt, String)>, Finding> {
+        let (Outline { mut spans, seam, .. }, mut attempts) =
+            (self.history.outline(kernel)?, Vec::new());
+        spans.retain(|span| span.last > seam);
+        let search = |&span: &Span| self.attempts_in((kernel, span), actor, key);
+        for found in in_turns(&spans, self.budget.jobs.get(), search) {
+            attempts.extend(found?);
+        }
+        Ok(attempts)
     }
 
     /// The attempts with a key from before the upgrade, oldest first.

@@ -24,6 +24,7 @@ use serde::Serialize;
 pub use self::key::EarlierAttempt;
 use self::lead::Lead;
 use self::scout::{Found, Scout, Wait};
+pub use self::sequel::LaterCommands;
 use crate::legend::Legend;
 use crate::sweep::side_by_side;
 use crate::view::text;
@@ -146,13 +147,31 @@ impl<'a> Auditor<'a> {
         request: Option<RequestId>,
         limit: usize,
     ) -> Result<Trace, AuditError> {
-        let (kernel, batch, redo) = match subject {
-            Subject::Request(id) => (
-                id.kernel,
-                id.batch,
-                self.outline_holding(id.kernel, id.batch).map(|_| self.redo_of(id))??,
-            ),
-            Subject::Delivery(id) => (id.kernel, id.batch, None),
+        let Subject::Request(id) = subject else {
+            return self.trace_with(subject, None, request, limit);
+        };
+        let trace = self
+            .outline_holding(id.kernel, id.batch)
+            .and_then(|_| self.trace_with(subject, self.redo_of(id)?, request, limit));
+        match trace {
+            Err(AuditError::Absent(_)) if let Ok(redo @ Some(_)) = self.addition_of(id) => {
+                self.trace_with(subject, redo, request, limit)
+            }
+            trace => trace,
+        }
+    }
+
+    /// The same, given where a recovery has brought the subject in again.
+    fn trace_with(
+        &self,
+        subject: Subject,
+        redo: Option<(BatchIndex, Redo)>,
+        request: Option<RequestId>,
+        limit: usize,
+    ) -> Result<Trace, AuditError> {
+        let (kernel, batch) = match subject {
+            Subject::Request(id) => (id.kernel, id.batch),
+            Subject::Delivery(id) => (id.kernel, id.batch),
         };
         let batch = match (subject, redo) {
             (Subject::Request(id), Some((_, Redo { outcome: Some(outcome), .. }))) => {

@@ -10,7 +10,15 @@ use crank_kernel::{
 use super::lead::{Awaited, Lead, Way};
 use super::scout::{Scout, Wait};
 use super::{Subject, Trace};
-use crate::{AuditError, Auditor};
+use crate::{AuditError, Auditor, OutcomeView};
+
+/// What was ordered, after an upgrade, for a request from before it.
+pub struct LaterCommands {
+    /// Those of the cancels and repairs, each with the earlier delivery that it is put under.
+    pub traces: Vec<(DeliveryId, Trace)>,
+    /// The outcome that an operator has given it.
+    pub decision: Option<OutcomeView>,
+}
 
 /// Finds one delivery for each time that a cause is listed.
 struct Effects {
@@ -36,14 +44,13 @@ impl Auditor<'_> {
         effects.found.into_iter().map(trace).collect()
     }
 
-    /// The traces of the cancels and repairs that were given after the upgrade, each with the earlier delivery that it is put under.
-    /// `earlier` are all of a request's deliveries from before, beginning with its first.
+    /// `earlier` are all of a request's deliveries from before the upgrade, beginning with its first.
     pub fn commands_after_upgrade(
         &self,
         request: Option<RequestId>,
         earlier: &[DeliveryId],
         limit: usize,
-    ) -> Result<Vec<(DeliveryId, Trace)>, AuditError> {
+    ) -> Result<LaterCommands, AuditError> {
         let mut open = Vec::from_iter(earlier.first().copied().zip(request.map(Awaited::Cancels)));
         for kernel in BTreeSet::from_iter(earlier.iter().map(|it| it.kernel)) {
             let incidents = self.incidents_at_upgrade(kernel)?.into_iter();
@@ -72,7 +79,9 @@ impl Auditor<'_> {
         found.sort_unstable();
         let trace =
             |(_, id, cause)| Ok((cause, self.trace_from(Subject::Delivery(id), request, limit)?));
-        found.into_iter().map(trace).collect()
+        let traces = found.into_iter().map(trace).collect::<Result<_, AuditError>>()?;
+        let decision = request.and_then(|it| scouts.get(&it.kernel)?.decision_on(it));
+        Ok(LaterCommands { traces, decision: decision.map(Into::into) })
     }
 
     /// Each with the delivery that opened it.

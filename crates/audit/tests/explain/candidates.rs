@@ -122,3 +122,28 @@ fn a_call_of_a_method_that_only_the_candidate_has_is_not_passed() {
         assert_eq!((tried.different, tried.skipped), (0, skipped), "{tried:?}");
     }
 }
+
+#[test]
+fn whether_calls_are_taken_back_is_compared_wherever_they_ran() {
+    let mut module = crank_forge::app("deals").to_vec();
+    let place = memchr::memmem::find(&module, "only a quote").unwrap();
+    module[place..][..4].copy_from_slice(b"ONLY");
+    let candidate = Candidate::load(&SANDBOX, &module).unwrap();
+    for (home, word) in
+        [0, 1].map(|it| ["only a quote", "ONLY a quote"].map(|word| (it, word))).concat()
+    {
+        let mut cluster = Cluster::new(2, &["deals"], Weather::Calm, 0);
+        let [desk, payer] =
+            [(0, "desk"), (home, "payer")].map(|it| cluster.id_on(it.0, "firm", it.1));
+        for id in [&desk, &payer] {
+            cluster.call(&format!("firm/{id}"), "open", &100).bytes();
+        }
+        let script = json!([{"Call": [payer, [{"Apply": -10}]]}]);
+        for word in [word, "neither takes this back"] {
+            cluster.call(&format!("firm/{desk}"), "quote", &(&script, word)).bytes();
+        }
+        let record = Record::of(&cluster);
+        let tried = record.auditor(1).what_if(&candidate, None, Period::default(), 3).unwrap();
+        assert_eq!((tried.different, tried.skipped), (1, 0), "{word} on {home}: {tried:?}");
+    }
+}

@@ -22,14 +22,19 @@ struct Delivery {
     request: Option<String>,
 }
 
-/// The request that the last of these attempts to be admitted has become.
-pub fn admitted(earlier: &Earlier, attempts: &[EarlierAttempt]) -> Result<Option<RequestId>> {
-    only_admitted(attempts, |attempt, pages| search(earlier, attempt, pages))
+/// The request that the last of these attempts to be admitted has become. `later` are those who have used the key since the upgrade.
+pub fn admitted(
+    earlier: &Earlier,
+    attempts: &[EarlierAttempt],
+    later: BTreeSet<String>,
+) -> Result<Option<RequestId>> {
+    only_admitted(attempts, later, |attempt, pages| search(earlier, attempt, pages))
 }
 
 /// Other bytes can look like a principal, so only those count whose requests are found.
 fn only_admitted(
     attempts: &[EarlierAttempt],
+    mut principals: BTreeSet<String>,
     search: impl Fn(&EarlierAttempt, usize) -> Result<Option<RequestId>>,
 ) -> Result<Option<RequestId>> {
     let mut found = BTreeMap::new();
@@ -44,8 +49,11 @@ fn only_admitted(
             }
         }
     }
-    let principals = BTreeSet::from_iter(found.keys());
-    ensure!(found.len() <= 1, "several principals have used that key; name one of {principals:?}");
+    principals.extend(found.keys().copied().cloned());
+    ensure!(
+        principals.len() <= 1,
+        "several principals have used that key; name one of {principals:?}"
+    );
     Ok(found.into_values().next())
 }
 
@@ -78,9 +86,12 @@ fn bytes_that_only_look_like_a_principal_do_not_make_a_key_ambiguous() {
         let request = RequestId { kernel: KernelId(0), batch: BatchIndex(1), key };
         EarlierAttempt { request, principal: principal.into(), until: BatchIndex(9) }
     });
-    let of_ada =
-        only_admitted(&attempts, |it, _| Ok((it.principal == "ada").then_some(it.request)));
-    assert_eq!(of_ada.unwrap(), Some(attempts[0].request));
-    let of_both = only_admitted(&attempts, |it, _| Ok(Some(it.request)));
+    let of_ada = |later: &str| {
+        let search = |it: &EarlierAttempt, _| Ok((it.principal == "ada").then_some(it.request));
+        only_admitted(&attempts, later.split_whitespace().map(String::from).collect(), search)
+    };
+    assert_eq!(["", "ada"].map(|later| of_ada(later).unwrap()), [Some(attempts[0].request); 2]);
+    assert!(of_ada("bob").unwrap_err().to_string().contains(r#"{"ada", "bob"}"#));
+    let of_both = only_admitted(&attempts, BTreeSet::new(), |it, _| Ok(Some(it.request)));
     assert!(of_both.unwrap_err().to_string().contains("several principals"));
 }

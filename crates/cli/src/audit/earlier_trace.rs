@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, anyhow};
-use crank_audit::{Auditor, MessageView, Trace};
+use crank_audit::{Auditor, LaterCommands, MessageView, Trace};
 use crank_kernel::{DeliveryId, KernelId};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -34,12 +34,9 @@ struct Pending {
 }
 
 impl JoinedTrace {
-    /// Adds what its pending messages, and cancels and repairs, have caused after the upgrade, and returns those traces, each with its cause.
-    pub fn extend(
-        &mut self,
-        auditor: Auditor<'_>,
-        limit: usize,
-    ) -> Result<Vec<(DeliveryId, Trace)>> {
+    /// Adds what its pending messages, and cancels and repairs, have caused after the upgrade, and returns those traces, each with its cause,
+    /// and the outcome that an operator has given it since.
+    pub fn extend(&mut self, auditor: Auditor<'_>, limit: usize) -> Result<LaterCommands> {
         let request = self.request.as_ref().and_then(|request| request.parse().ok());
         let earlier = parse::<Delivery>(&self.deliveries)?.into_iter().map(|it| it.id.parse());
         let earlier: Vec<_> = earlier.collect::<Result<_, _>>().map_err(|it| anyhow!("{it}"))?;
@@ -61,14 +58,19 @@ impl JoinedTrace {
             }
         }
         let room = limit.saturating_sub(self.deliveries.len());
-        for (cause, sequel) in auditor.commands_after_upgrade(request, &earlier, room)? {
+        let LaterCommands { traces, decision } =
+            auditor.commands_after_upgrade(request, &earlier, room)?;
+        for (cause, sequel) in traces {
             if sequel.outcome.is_some() {
                 self.drop_wakes(&earlier)?;
             }
             self.attach(cause, sequel.clone())?;
             sequels.push((cause, sequel));
         }
-        Ok(sequels)
+        if let Some(outcome) = &decision {
+            self.outcome = Some(to_raw_value(outcome)?);
+        }
+        Ok(LaterCommands { traces: sequels, decision })
     }
 
     /// A cancel has ended the sleeps and timeouts that these deliveries had begun.

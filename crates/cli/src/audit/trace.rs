@@ -1,5 +1,7 @@
 //! `crank trace`: a request's causal tree.
 
+use std::collections::BTreeSet;
+
 use anyhow::{Result, bail};
 use crank_audit::{AuditError, Auditor, Branch, Pending, Subject, Trace};
 use crank_kernel::{ActorId, KernelId, Key, RequestId};
@@ -61,23 +63,32 @@ impl Options {
         Ok(())
     }
 
-    /// Looks before an upgrade too, if the history since has no such request.
+    /// Looks before an upgrade too. The latest request counts, unless several principals have used the key.
     fn request_with_key(
         &self,
         auditor: Auditor<'_>,
         actor: &ActorId,
         key: &Key,
     ) -> Result<RequestId> {
-        let absence = match auditor.request_with_key(actor, key, self.principal.as_deref()) {
-            Err(absence @ AuditError::Absent(_)) => absence,
-            found => return Ok(found?),
+        let found = auditor.request_with_key(actor, key, self.principal.as_deref());
+        let mut attempts = match (&found, &self.principal) {
+            (Err(AuditError::Absent(_)), _) => auditor.earlier_attempts(actor, key)?,
+            // A gap before the upgrade must not hide a request that came after it.
+            (Ok(_), None) => auditor.earlier_attempts(actor, key).unwrap_or_default(),
+            _ => Vec::new(),
         };
-        let mut attempts = auditor.earlier_attempts(actor, key)?;
-        attempts.retain(|it| self.principal.as_ref().is_none_or(|by| *by == it.principal));
-        if attempts.is_empty() {
-            return Err(absence.into());
+        let mut later = BTreeSet::new();
+        match &self.principal {
+            Some(by) => attempts.retain(|it| it.principal == *by),
+            None if attempts.is_empty() => {}
+            None => later = auditor.principals_with_key(actor, key)?,
         }
-        admitted(&self.source.earlier(auditor)?, &attempts)?.ok_or(absence.into())
+        attempts.retain(|it| found.is_err() || !later.contains(&it.principal));
+        if attempts.is_empty() {
+            return Ok(found?);
+        }
+        let earlier = admitted(&self.source.earlier(auditor)?, &attempts, later)?;
+        Ok(found.or_else(|absence| earlier.ok_or(absence))?)
     }
 
     /// The trace as JSON and, unless that is what is wanted, in words.
@@ -96,11 +107,16 @@ impl Options {
         let mut joined: JoinedTrace = serde_json::from_str(&earlier.json("trace", &arguments)?)?;
         let mut text =
             if report.json { String::new() } else { earlier.words("trace", &arguments)? };
-        for (cause, sequel) in joined.extend(auditor, self.limit)? {
+        let later = joined.extend(auditor, self.limit)?;
+        for (cause, sequel) in later.traces {
             text += &format!("\nAfter the upgrade, from {cause}:\n{}", tree(&sequel));
             text.extend(
                 sequel.outcome.map(|it| format!("\nThe request {}\n", words::outcome(&it))),
             );
+        }
+        if let Some(outcome) = later.decision {
+            text +=
+                &format!("\nAn operator has since decided that it {}\n", words::outcome(&outcome));
         }
         Ok((to_raw_value(&joined)?, text))
     }

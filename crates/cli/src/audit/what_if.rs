@@ -96,6 +96,9 @@ fn conduct(conduct: &ConductView) -> Vec<String> {
     for AmountView { actor, asset, change } in &conduct.amounts {
         lines.push(format!("changes {actor} escrow[{asset:?}] by {change:+}"));
     }
+    for number in &conduct.calls_taken_back {
+        lines.push(format!("takes back call {} of those to other kernels", number + 1));
+    }
     lines.extend(conduct.sends.iter().map(words::sent));
     lines.extend(conduct.alarms.iter().map(words::alarm));
     for TimerView { due_ms, number } in &conduct.cancelled {

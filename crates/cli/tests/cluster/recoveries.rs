@@ -306,5 +306,12 @@ fn nothing_is_revoked_or_paid_twice_once_clients_records_are_added() {
     assert_eq!(cluster.result::<Balance>(&actors::balance(&seller)).unwrap().cash, 100);
     let rest = feed(&cluster, &seller, &events[3]["cursor"]).unwrap();
     assert_eq!(booked(&[events, rest].concat()), [1, 2, 3, 4]);
-    cluster.audit(&cluster.folder().join("export")).unwrap();
+    let export = cluster.folder().join("export");
+    cluster.audit(&export).unwrap();
+    for added in [opening, trade] {
+        let words = ["trace", export.to_str().unwrap(), added["request"].as_str().unwrap()];
+        let trace = crate::stage::crank(&cluster, &words);
+        assert_eq!(trace["outcome"]["result"], added["result"], "{trace}");
+        assert!(trace["deliveries"][0].is_object(), "{trace}");
+    }
 }

@@ -59,6 +59,8 @@ pub struct Conduct {
     pub writes: Vec<Write>,
     /// What it adds to the assets that it holds until its transaction commits.
     pub amounts: Vec<(ActorId, String, i64)>,
+    /// The calls to other kernels whose changes it has taken back, numbered from 0 in the order of its transaction.
+    pub calls_taken_back: Vec<u32>,
     /// Its calls and one-way messages.
     pub sends: Vec<Sent>,
     /// The alarms that it set.
@@ -428,6 +430,11 @@ impl Crank<'_> {
             let change = Some(scope.run.sums.of(hold)).filter(|&it| it != 0);
             let actor = actor.address().map(|it| ActorId::new(it.actor_type, it.id));
             conduct.amounts.extend(actor.zip(change).map(|(actor, it)| (actor, asset.into(), it)));
+        }
+        let thread = &scope.run.thread;
+        if thread.has_changes {
+            let calls = 0..thread.path.calls;
+            conduct.calls_taken_back.extend(calls.filter(|&it| thread.path.dropped.contains(it)));
         }
         for message in &effects.messages {
             conduct.sends.push(Sent::of(message, self.state.mail.slots)?);

@@ -73,6 +73,27 @@ fn a_call_fails_with_the_cause_if_the_message_cannot_be_delivered_first() {
 }
 
 #[test]
+fn in_a_join_only_the_call_behind_such_a_message_fails() {
+    // Many messages make the transaction a long one.
+    for (homes, count) in [[0, 0, 0], [0, 0, 1], [0, 1, 0], [0, 1, 1], [0, 1, 2]]
+        .into_iter()
+        .flat_map(|homes| [0, 1, 60].map(|count| (homes, count)))
+    {
+        let (mut cluster, [from, good, bad]) = firms(3, homes);
+        let mut script = vec![send(&good, "sent"); count];
+        script.push(Send(bad.clone(), vec![Fail]));
+        let calls = [&good, &bad, &good].map(|id| (id.clone(), vec![note("called")]));
+        script.extend([TryAll(calls.into()), send(&good, "last")]);
+        let lines = cluster.deal(&from, &script).lines;
+        assert!(matches!(&lines[..], [it] if it.ends_with("script fails")), "{lines:?}");
+        let notes = [vec!["sent"; count], vec!["called", "called", "last"]].concat();
+        assert_eq!(cluster.notes_of(&good), notes, "{homes:?}");
+        assert_eq!(cluster.notes_of(&bad), [""; 0]);
+        cluster.assert_replays(1);
+    }
+}
+
+#[test]
 fn what_an_actor_sends_itself_waits_for_the_commit() {
     let (mut cluster, [ada]) = firms(1, [0]);
     cluster.deal(&ada, &[send(&ada, "later"), call(&ada, &[note("now")])]);

@@ -45,6 +45,24 @@ fn an_earlier_request_is_found_by_its_key_with_its_later_repair_or_cancel() {
 }
 
 #[test]
+fn an_earlier_stall_is_traced_to_the_outcome_that_an_operator_has_given_since() {
+    let mut old = old_setup("probe", 1, 1).start().unwrap();
+    let stalls = perform("p", json!([{"Add": 5}, {"Sleep": 1}, "Panic"]));
+    let request = old.send(&stalls.until_saved()).unwrap().request.unwrap();
+    let stall = |it: &Cluster| crank(it, &["incidents", "list"])["stalled"][0]["number"].as_u64();
+    let stall = old.wait_for("the stall", stall).unwrap();
+    old.close().unwrap();
+
+    let prepare = |folder: &_| _ = passes(&mut upgrade(&old, old.folder(), folder));
+    let new = new_setup(1, 1).start_after(prepare).unwrap();
+    crank(&new, &["incidents", "succeed", &format!("0:{stall}"), r#"["by hand"]"#]);
+    let export = new.folder().join("export");
+    crank(&new, &["history", "export", export.to_str().unwrap()]);
+    let trace = passes(with_old(&new, &["trace"]).arg(&export).arg(request));
+    assert_eq!(trace["outcome"]["result"], json!(["by hand"]), "{trace}");
+}
+
+#[test]
 fn the_end_of_an_export_is_a_receipt_even_if_it_lies_at_the_upgrade() {
     let old = old_setup("probe", 1, 1).start().unwrap();
     let [export, converted, file] =

@@ -339,6 +339,16 @@ impl Crank<'_> {
         {
             return self.call_side_by_side(calls, vats);
         }
+        self.call_in_turn(calls, vats)
+    }
+
+    /// Makes each call once the one before it has ended.
+    #[inline(always)]
+    pub(super) fn call_in_turn(
+        &mut self,
+        calls: &[Call<'_>],
+        vats: &[VatId],
+    ) -> Result<Outcomes, Halt> {
         self.call_each(calls.len(), |crank, nth| crank.call_in(&calls[nth], vats[nth]).map(Some))
     }
 

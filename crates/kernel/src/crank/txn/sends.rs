@@ -43,7 +43,7 @@ impl Call<'_> {
 }
 
 impl Crank<'_> {
-    /// Makes calls of one handler that must follow messages. If those cannot be delivered, the calls all end with that failure.
+    /// Makes calls of one handler that must follow messages. If one of those cannot be delivered, only the calls behind it fail.
     #[inline(never)]
     pub(super) fn call_after_sends(
         &mut self,
@@ -51,13 +51,19 @@ impl Crank<'_> {
         vats: &[VatId],
     ) -> Result<Outcomes, Halt> {
         let beginning = self.beginning();
-        self.in_loop(LoopKind::Sends, |crank| match crank.deliver_sends(calls)? {
-            None => crank.call_all_in(calls, vats),
-            Some(failure) => {
-                crank.drop_since(beginning);
-                Ok(calls.iter().map(|_| Err(failure.clone())).collect())
-            }
-        })
+        let together =
+            self.in_loop(LoopKind::Sends, |crank| match crank.deliver_sends(calls)? {
+                None => crank.call_all_in(calls, vats).map(Ok),
+                Some(failure) => {
+                    crank.drop_since(beginning);
+                    Ok(Err(failure))
+                }
+            })?;
+        match together {
+            Ok(outcomes) => Ok(outcomes),
+            Err(failure) if calls.len() == 1 => Ok(Outcomes::from_iter([Err(failure)])),
+            Err(_) => self.call_in_turn(calls, vats),
+        }
     }
 
     #[inline(always)]

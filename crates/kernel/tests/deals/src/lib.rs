@@ -3,7 +3,7 @@
 use std::pin::Pin;
 use std::time::Duration;
 
-use crankworks::{Answer, Context, Leg, Location, Map, Result, Timer, bail};
+use crankworks::{Answer, Context, Leg, Location, Map, Result, Timer, bail, join_all};
 
 /// One step of a script. Each that reads something adds a line to the answer.
 #[crankworks::data]
@@ -47,6 +47,8 @@ pub enum Op {
     Call(String, Vec<Op>),
     /// The same, and goes on if that fails.
     Try(String, Vec<Op>),
+    /// Makes several such calls in one join.
+    TryAll(Vec<(String, Vec<Op>)>),
     /// Calls a firm's nearest part.
     Near(String, Vec<Op>),
     /// Calls the workflow of a firm's nearest part.
@@ -117,6 +119,17 @@ impl Firm {
     #[isolated]
     async fn work_alone(ctx: Context<Self>, script: Vec<Op>) -> Result<Report> {
         follow(ctx, script).await
+    }
+
+    /// Follows a script, and takes it back if the word is the one that this module has.
+    #[public]
+    async fn quote(ctx: Context<Self>, (script, word): (Vec<Op>, String)) -> Result<()> {
+        follow(ctx, script).await?;
+        let is_quote = word == std::hint::black_box("only a quote");
+        if is_quote {
+            return Ok(ctx.roll_back(()));
+        }
+        Ok(())
     }
 
     /// Follows the first script as a workflow, and leaves the second to a firm's transaction.
@@ -254,6 +267,11 @@ async fn take(ctx: Context<Firm>, op: Op, report: &mut Report) -> Result<()> {
             Ok(its) => report.add(its),
             Err(why) => report.lines.push(why.message().into()),
         },
+        Op::TryAll(calls) => {
+            let calls = calls.into_iter().map(|(id, script)| ctx.actor::<Firm>(&id).run(script));
+            let failures = join_all(calls).await.into_iter().filter_map(Result::err);
+            report.lines.extend(failures.map(|why| why.message().into()));
+        }
         Op::Near(id, script) => report.add(ctx.nearest::<Firm>(&id).run(script).await?),
         Op::WorkNear(id, script) => report.add(ctx.nearest::<Firm>(&id).work(script).await?),
         Op::Send(id, script) => ctx.actor::<Firm>(&id).run(script).send(),

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 
 /** The addresses of one cluster. One is used until it disappoints, and then the next. */
 final class Nodes {
@@ -38,8 +39,10 @@ final class Nodes {
   /** What each address said first. */
   private final Map<String, String> clusters = new HashMap<>();
   private final Map<String, String> sites = new HashMap<>();
-  /** Those to which it returns. */
+  /** Those of its site. */
   private List<String> near = List.of();
+  /** Those that were given before them, and were silent. They may be all of its own site. */
+  private List<String> first = List.of();
   private long nextReturnMs;
   private int current;
   private String cluster = "";
@@ -68,9 +71,9 @@ final class Nodes {
     if (!isDecided) {
       decide();
     }
-    if (isAway() && Effort.nowMs() >= nextReturnMs) {
+    if (Effort.nowMs() >= nextReturnMs && !nearer().isEmpty()) {
       nextReturnMs = Effort.nowMs() + RETURN_INTERVAL_MS;
-      near.forEach(url -> threads.execute(() -> returnTo(url)));
+      nearer().forEach(url -> threads.execute(() -> returnTo(url)));
     }
     if (mixed != null) {
       throw new Setback(mixed);
@@ -83,17 +86,20 @@ final class Nodes {
     // An address that names no cluster may be waiting to join.
     var ours = urls.stream().filter(url -> cluster.equals(clusters.get(url))).toList();
     String own = sites.get(ours.get(0));
-    var silentFirst = List.copyOf(urls.subList(0, urls.indexOf(ours.get(0))));
+    first = List.copyOf(urls.subList(0, own.isEmpty() ? 0 : urls.indexOf(ours.get(0))));
     near = ours.stream().filter(url -> !own.isEmpty() && own.equals(sites.get(url))).toList();
     Collections.shuffle(urls);
     urls.sort(Comparator.comparing(url -> near.contains(url) ? 0 : ours.contains(url) ? 1 : 2));
-    // The first addresses may be all of its own site.
-    near = own.isEmpty() || silentFirst.isEmpty() ? near : silentFirst;
     isDecided = true;
   }
 
-  private boolean isAway() {
-    return !near.isEmpty() && !near.contains(urls.get(current));
+  /** Those that it would rather use than the current one. */
+  private List<String> nearer() {
+    String url = urls.get(current);
+    if (first.contains(url)) {
+      return List.of();
+    }
+    return near.contains(url) ? first : Stream.concat(first.stream(), near.stream()).toList();
   }
 
   /** Goes back to a node of the client's own site, if that serves. */
@@ -101,7 +107,7 @@ final class Nodes {
     try {
       String named = probe.ask(url, "/readyz").cluster();
       synchronized (this) {
-        if (named.equals(cluster) && isAway()) {
+        if (named.equals(cluster) && nearer().contains(url)) {
           silent.remove(url);
           current = urls.indexOf(url);
         }
