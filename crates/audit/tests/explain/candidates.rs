@@ -126,7 +126,7 @@ fn a_call_of_a_method_that_only_the_candidate_has_is_not_passed() {
 #[test]
 fn whether_calls_are_taken_back_is_compared_wherever_they_ran() {
     let mut module = crank_forge::app("deals").to_vec();
-    let place = memchr::memmem::find(&module, "only a quote").unwrap();
+    let place = memchr::memmem::find(&module, b"only a quote").unwrap();
     module[place..][..4].copy_from_slice(b"ONLY");
     let candidate = Candidate::load(&SANDBOX, &module).unwrap();
     for (home, word) in

@@ -309,8 +309,9 @@ fn nothing_is_revoked_or_paid_twice_once_clients_records_are_added() {
     let export = cluster.folder().join("export");
     cluster.audit(&export).unwrap();
     for added in [opening, trade] {
-        let words = ["trace", export.to_str().unwrap(), added["request"].as_str().unwrap()];
-        let trace = crate::stage::crank(&cluster, &words);
+        let words = [export.to_str().unwrap(), added["request"].as_str().unwrap()];
+        let ran = cluster.crank().args(["trace", "--json"]).args(words).output().unwrap();
+        let trace: Value = serde_json::from_slice(&ran.stdout).unwrap();
         assert_eq!(trace["outcome"]["result"], added["result"], "{trace}");
         assert!(trace["deliveries"][0].is_object(), "{trace}");
     }
