@@ -208,6 +208,23 @@ fn what_if_tries_a_transaction_that_a_part_has_failed_whole() {
 }
 
 #[test]
+fn what_if_lists_a_root_that_calls_otherwise_once() {
+    let (candidate, mut far) = (candidate("cash", "gold"), 0);
+    for cell in ["c0", "c1", "c2", "c3", "c4", "c5"] {
+        let request = format!("run p0 try add -3 carry call {cell} {{ get }}");
+        let story = format!("kernels 2\ncell {cell}\npurse p0 5\nat 0 r1 {request}");
+        let told = Told::written(&story);
+        if told.record.deliveries.iter().any(|it| !it.sends.is_empty()) {
+            let differences = told.what_if(&candidate).differences.into_iter();
+            let of_request = differences.filter(|it| it.delivery.batch.0 > 2);
+            assert_eq!(of_request.count(), 1, "{story}");
+            far += 1;
+        }
+    }
+    assert!(far > 0);
+}
+
+#[test]
 fn each_answered_request_has_one_row_with_its_key_method_and_result() {
     Told::all(0..60).for_each(|told| {
         let folder = tempfile::tempdir().unwrap();

@@ -176,11 +176,12 @@ impl Crank<'_> {
         }
         self.taking_back(|crank| {
             let end = run(crank)?;
-            let other_calls = || Err(Failure::new(FailureKind::Error, OTHER_CALLS));
             let (end, exit) = match crank.work.scope.run.interrupt {
                 None => (end, None),
-                Some(Interrupt::Wait(Wait::Replies { .. })) => (other_calls(), crank.exit()?),
-                Some(Interrupt::Setback(Setback::Diverged)) => (other_calls(), None),
+                Some(Interrupt::Wait(Wait::Replies { .. })) => {
+                    (Err(Failure::new(FailureKind::Error, OTHER_CALLS)), crank.exit()?)
+                }
+                // If it has diverged from the calls that were made, that was a difference in the crank that made them.
                 Some(_) => return Ok(Rehearsal::default()),
             };
             let conduct = Some(crank.conduct(task, &end)?);
@@ -196,9 +197,6 @@ impl Crank<'_> {
         }
         self.taking_back(|crank| {
             let failure = crank.serve_all().into_failure()?;
-            if let Some(Interrupt::Setback(Setback::Diverged)) = crank.work.scope.run.interrupt {
-                return Ok(Rehearsal::failing(Failure::new(FailureKind::Error, OTHER_CALLS)));
-            }
             crank.conduct_of_part(&failure)
         })
     }
