@@ -8,7 +8,18 @@ A `ctx.fetch` times out, its undo is sent, and the first request is carried out 
 
 The ordinary case is a server that is slower than the timeout. The node hung up and sent the undo at once, so the refund came before the charge was done.
 Now a call that has timed out counts as under way for as long again, from 5 to 30 s. The actor hears `timeout` on time, but its request's next calls to that server wait until then (`outbound/overdue.rs`).
-The test is `an_undo_does_not_overtake_a_request_on_which_its_server_is_still_working`. [The kernel has undos wait](undo-by-another-actor-overtakes.md) for all of that time, also across a change of leader. A refund that a handler sends itself is held back only by the node that has the late call.
+The test is `an_undo_does_not_overtake_a_request_on_which_its_server_is_still_working`. [The kernel has undos wait](undo-by-another-actor-overtakes.md) for all of that time, also across a change of leader.
+
+## A refund from a `catch`
+
+Only the node that had the late call held such a refund back. So it went first after a change of leader, or from another kernel.
+
+Now the task keeps a note of the server and of when the period ends (`tasks/overdue.rs`), and passes it on with its calls, messages, timers, forwards and reply. A call to that server from a task with the note is saved with a delay, which every leader keeps to.
+A failure carries no note, so a callee that fails tells its caller only after the period. The note has a time, since a length that went to and fro would never run out.
+
+- **The tests** are in `open_undos.rs`, and `a_refund_from_a_catch_does_not_overtake_its_charge_after_a_restart` has real nodes.
+- **The cost.** A caller hears of a callee's stall after a timeout 5 to 30 s later. After timeouts at two servers, calls to any server wait. A task has eight more bytes.
+- **What is left.** The period is shorter by as much as the refunding kernel's clock is ahead. A refund that does not follow from the timeout by messages, or that a transaction's part on another kernel sends for, is still held back only by the node that had the late call.
 
 ## Why no fix reaches the rest
 

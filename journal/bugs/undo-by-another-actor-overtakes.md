@@ -15,7 +15,7 @@ A charge timed out, and its undo had another actor send the refund. If another n
 | Hand over a time, and not a length | Kernels' clocks differ |
 
 Another check found the same after a change of leader, a reset connection or a 409, since the node waited only for sockets that it still had. It now keeps none.
-`outbound/overdue.rs` only has a request's next calls to that server wait for the same period, for a refund that a handler sends itself in a `catch`. That still holds only on one node, within one term.
+`outbound/overdue.rs` only has a request's next calls to that server wait for the same period, for a refund that a handler sends itself in a `catch`. [The kernel does that too](k121-request-arrives-after-its-undo.md#a-refund-from-a-catch).
 
 **Cost.** An undo after a timeout always waits for the whole period, 5 to 30 s. It used to go as soon as the server had answered, and at once after a 502 or a 504.
 

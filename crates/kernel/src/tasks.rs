@@ -12,6 +12,7 @@ pub mod joint_undo;
 pub mod list_key;
 pub mod live;
 pub mod lives;
+pub mod overdue;
 pub mod step;
 pub mod task;
 pub mod turnover;

@@ -341,3 +341,26 @@ fn the_order_saga_charges_once_or_gives_everything_back_while_nodes_die() {
     partners.kill().and_then(|()| partners.wait()).unwrap();
     cluster.audit(&cluster.folder().join("export")).unwrap();
 }
+
+#[test]
+fn a_refund_from_a_catch_does_not_overtake_its_charge_after_a_restart() {
+    let server = Server::start();
+    let flags = ["--allow-outbound", &server.url];
+    let mut cluster = puppets(1, 1).shape(1, 1, 1).flags(CALM).flags(flags).start().unwrap();
+    let charge = json!({"Fetch": ["POST", server.url, 4000]});
+    let script = json!([charge, server.fetch("GET", "/"), server.fetch("DELETE", "/")]);
+    let began = std::time::Instant::now();
+    cluster.send(&perform("p", script).until_saved()).unwrap();
+    // The read shows that the timeout is saved.
+    let (_charge, _read) = (server.next(), server.next());
+    cluster.kill(&[1]).and_then(|()| cluster.restart(&[1])).unwrap();
+    loop {
+        let attempt = server.next();
+        if attempt.line == "DELETE /" {
+            break;
+        }
+        attempt.answer("200 OK", "");
+    }
+    // No delay of the test's own can make this fail.
+    assert!(began.elapsed().as_secs() >= 8);
+}

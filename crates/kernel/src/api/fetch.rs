@@ -1,7 +1,9 @@
 //! Calls to the world outside, and their answers.
 
 use bytes::Bytes;
+use crank_abi::HttpRequest;
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
 
 use crate::api::origin::Origin;
 use crate::{BatchIndex, DeliveryId};
@@ -26,6 +28,9 @@ pub struct Fetch {
     pub request: Bytes,
     /// Batches that a restore or a reopening gave up may have made it too, under the same key.
     pub may_be_repeat: bool,
+    /// Unless it only reads, a leader waits this long before it makes it, since it could overtake a call that has timed out.
+    #[serde(skip)]
+    pub delay_ms: u16,
     /// Whose work it is.
     #[serde(skip)]
     pub requester: Requester,
@@ -66,11 +71,19 @@ pub struct Fetched {
 }
 
 impl Fetch {
+    pub(crate) const GRACE_MS_MAX: u64 = 30_000;
+
     /// For how long after its timeout a call counts as possibly under way: as long again, within bounds.
     pub fn grace_ms(timeout_ms: Option<u64>) -> u16 {
         const LEAST_MS: u64 = 5_000;
-        const MOST_MS: u64 = 30_000;
-        timeout_ms.unwrap_or(MOST_MS).clamp(LEAST_MS, MOST_MS) as u16
+        timeout_ms.unwrap_or(Self::GRACE_MS_MAX).clamp(LEAST_MS, Self::GRACE_MS_MAX) as u16
+    }
+
+    /// A hash of the host and port that it names, if any.
+    pub(crate) fn server(&self) -> Option<u64> {
+        let HttpRequest { url, .. } = serde_cbor_2::from_slice(&self.request).ok()?;
+        let authority = url.split_once("://")?.1.split(['/', '?', '#']).next()?;
+        Some(xxh3_64(authority.to_ascii_lowercase().as_bytes()))
     }
 }
 

@@ -5,16 +5,16 @@ use crank_abi::{Failure, FailureKind, HttpAnswer, HttpRequest};
 use crate::api::origin::Account;
 use crate::api::rules::SMALL_REQUEST_BYTES;
 use crate::checkpoint::chain::Link;
-use crate::checkpoint::stored::Stored;
-use crate::collections::encoding::{Word, encode};
+use crate::collections::encoding::Word;
 use crate::crank::Crank;
 use crate::crank::work::Work;
 use crate::messages::message::{Body, Handover, Lane, Letter, Message, Sender, Verdict, Waiter};
-use crate::outside::fetch::Open;
+use crate::outside::fetch::{Open, store_call};
 use crate::state::State;
+use crate::tasks::overdue::Overdue;
 use crate::tasks::task::{Phase, Task};
 use crate::tasks::undo::hand_over_grace;
-use crate::{Fault, Fetch, Fetched, Source};
+use crate::{Fault, Fetch, Fetched, Source, Time};
 
 impl Crank<'_> {
     /// Takes a call of a crank that is being committed.
@@ -29,7 +29,8 @@ impl Crank<'_> {
         if let Some(log) = &mut self.state.handler_log {
             log.entries.fetches.push((task.origin.account.tag(), fetch.clone()));
         }
-        let call = Stored::new(encode(&mut self.work.scratch, &(&fetch, self.vat, waiter)));
+        fetch.delay_ms = task.undos.overdue().delay_ms(&fetch, self.state.head.time);
+        let call = store_call(&mut self.work.scratch, (&fetch, self.vat, waiter));
         self.work.chain.add(Link::Message, &(self.vat, Word(call.checksum())));
         if let Some(request) = self.request_to_withhold(&fetch, task) {
             return self.withhold(task, (fetch, call), &request);
@@ -70,7 +71,11 @@ impl State {
                 self.fetches.close_withheld(incident)?
             }
         };
-        let undos = grace_after(&call.0, fetched).map(hand_over_grace).unwrap_or_default();
+        let undos = grace_after(&call.0, fetched).map(|grace_ms| {
+            let until = Time(self.head.time.0 + u64::from(grace_ms));
+            hand_over_grace(grace_ms, Overdue::new(&call.0, until))
+        });
+        let undos = undos.unwrap_or_default();
         let handover = match fetched.effects {
             true => Handover { undos: &undos, ..Handover::MARKED },
             false => Handover::default(),

@@ -86,7 +86,10 @@ impl Crank<'_> {
             task.phase = Phase::Unwinding(unwinding.into());
         }
         let Phase::Unwinding(unwinding) = &mut task.phase else { return Ok(()) };
-        if unwinding.has_more()
+        // A failure carries no note of an overdue call, and the caller may answer it with a refund.
+        let could_be_refunded = task.undos.overdue().is_open(self.state.head.time)
+            && matches!(task.handle, Some(Handle { waiter: Waiter::Task(..), .. }));
+        if (unwinding.has_more() || could_be_refunded)
             && let Some(grace_ms) = task.undos.take_grace_ms()
         {
             let id = next_call(task);

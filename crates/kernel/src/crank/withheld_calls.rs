@@ -17,11 +17,10 @@ use crate::api::id::InVat;
 use crate::api::objection::{Objection, require};
 use crate::api::origin::Origin;
 use crate::checkpoint::stored::Stored;
-use crate::collections::encoding::encode;
 use crate::crank::Crank;
 use crate::crank::work::Work;
 use crate::messages::message::{Handover, Waiter};
-use crate::outside::fetch::Open;
+use crate::outside::fetch::{Open, store_call};
 use crate::outside::restores::Withholding;
 use crate::parts::to_cbor;
 use crate::state::State;
@@ -89,10 +88,7 @@ impl State {
             }
             let request = unsafe_to_repeat(&fetch).expect("it was taken for that");
             let incident = incident(self, failure_of(&fetch, &request))?;
-            self.add_withheld(
-                incident,
-                Stored::new(encode(&mut Vec::new(), &(&fetch, vat, waiter))),
-            );
+            self.add_withheld(incident, store_call(&mut Vec::new(), (&fetch, vat, waiter)));
         }
         Ok(())
     }

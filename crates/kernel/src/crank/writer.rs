@@ -28,6 +28,7 @@ use crate::parts::ESCROW;
 use crate::parts::rows::{is_escrows, outlives_its_actor};
 use crate::tasks::effects::Effects;
 use crate::tasks::task::{OpenCall, Purpose, Task, Wait, open_start};
+use crate::tasks::undo::hand_over_grace;
 use crate::{CRANK_FUEL, Fault, Fetch, NAME_BYTES_MAX, Time, VALUE_BYTES_MAX};
 
 /// How many of a branch's changes may wait for a home that is overloaded.
@@ -419,7 +420,8 @@ impl<'a> Writer<'a, '_> {
     }
 
     pub fn send(&mut self, envelope: Envelope<'_>, manner: Manner) {
-        let start = self.start(envelope, manner);
+        let note = self.note_of_overdue();
+        let start = self.start((envelope, &note), manner);
         let message = self.crank.address(start);
         self.crank.work.effects.messages.push(message);
     }
@@ -433,7 +435,9 @@ impl<'a> Writer<'a, '_> {
         let stamp = Stamp::of_call(self.crank.work.seed, self.has_changed_escrow());
         let call = self.open_call((Wait::Reply, purpose), stamp, timeout_ms)?;
         let waiter = Waiter::Task(self.task.id, CallName { id: call, stamp });
-        let start = self.start(envelope, Manner::Call(Handle { vat: self.crank.vat, waiter }));
+        let note = self.note_of_overdue();
+        let start =
+            self.start((envelope, &note), Manner::Call(Handle { vat: self.crank.vat, waiter }));
         let message = self.crank.address(start);
         self.crank.work.effects.messages.push(message);
         let Effects { calls, messages, .. } = &mut self.crank.work.effects;
@@ -443,7 +447,7 @@ impl<'a> Writer<'a, '_> {
 
     /// A message from the running actor and its code.
     #[inline(always)]
-    fn start<'m>(&mut self, envelope: Envelope<'m>, manner: Manner) -> Start<'m>
+    fn start<'m>(&mut self, (envelope, note): (Envelope<'m>, &'m [u8]), manner: Manner) -> Start<'m>
     where
         'a: 'm,
     {
@@ -454,7 +458,19 @@ impl<'a> Writer<'a, '_> {
         let mut start = Start::new(Caller::Actor(self.actor), envelope, manner);
         // Its receiver may be the one to complete the trade, after this task has ended.
         start.handover.has_changed_escrow = self.has_changed_escrow();
+        start.handover.undos = note;
         Start { lineage, written_for, origin: self.task.origin, ..start }
+    }
+
+    /// What tells a message's receiver of an overdue call, since it may be the one to send a refund.
+    #[inline(always)]
+    fn note_of_overdue(&self) -> Vec<u8> {
+        let overdue = self.task.undos.overdue();
+        if overdue.is_open(self.crank.state.head.time) {
+            hand_over_grace(0, overdue)
+        } else {
+            Vec::new()
+        }
     }
 
     fn has_changed_escrow(&self) -> bool {
@@ -502,6 +518,7 @@ impl<'a> Writer<'a, '_> {
             app,
             request,
             may_be_repeat: false,
+            delay_ms: 0,
             requester: Default::default(),
         };
         self.crank.work.effects.fetches.push((fetch, waiter));
@@ -511,7 +528,9 @@ impl<'a> Writer<'a, '_> {
     pub fn set_timer(&mut self, at: Time, envelope: Envelope<'_>) -> Result<TimerId, Fault> {
         let timer = self.crank.new_timer(self.actor);
         let due = (at, self.crank.state.head.next_number());
-        let start = self.start(envelope, Manner::Timer(timer, self.crank.split_of(self.actor)?));
+        let note = self.note_of_overdue();
+        let start =
+            self.start((envelope, &note), Manner::Timer(timer, self.crank.split_of(self.actor)?));
         let message = self.crank.alarm(Body::Start(start));
         self.crank.work.effects.alarms.push((InVat(due, self.crank.vat), Some(message)));
         let due = encode(&mut self.crank.work.scratch, &due);

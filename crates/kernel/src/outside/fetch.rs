@@ -21,7 +21,7 @@ use crate::api::rules::{
 use crate::checkpoint::stored::Stored;
 use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::collections::encoding::encode;
+use crate::collections::encoding::{append, encode, take};
 use crate::messages::message::{Handle, Waiter};
 use crate::outside::servers::Servers;
 use crate::{BatchIndex, Fault, Fetch, FetchKey, Requester};
@@ -81,7 +81,7 @@ impl Fetches {
     pub fn calls(&self) -> Result<Vec<Open>, Fault> {
         let waiting = self.waiting.range(..).map(|(_, (_, call))| call);
         let calls = self.open.range(..).map(|(_, call)| call).chain(waiting);
-        calls.map(|call| decode_own(call.read()?)).collect()
+        calls.map(read_call).collect()
     }
 
     /// Takes out some of those that are open or wait for room.
@@ -91,8 +91,7 @@ impl Fetches {
             taken.extend(self.close(fetch.key)?);
         }
         let in_line = self.waiting.range(..Turn::withheld(0));
-        let in_line =
-            in_line.map(|(turn, (_, call))| Ok((*turn, decode_own::<Open>(call.read()?)?)));
+        let in_line = in_line.map(|(turn, (_, call))| Ok((*turn, read_call(call)?)));
         for (turn, call) in in_line.collect::<Result<Vec<_>, Fault>>()? {
             if is_wanted(&call.0) {
                 self.leave_line(turn);
@@ -103,7 +102,7 @@ impl Fetches {
     }
 
     pub fn all(&self) -> Result<Vec<Fetch>, Fault> {
-        self.open.range(..).map(|(_, call)| Ok(decode_own::<Open>(call.read()?)?.0)).collect()
+        self.open.range(..).map(|(_, call)| Ok(read_call(call)?.0)).collect()
     }
 
     /// After a reopening one message may run twice, and each of its tasks needs an answer.
@@ -166,14 +165,14 @@ impl Fetches {
     /// The keys of those that are open or withheld.
     pub fn keys(&self) -> Result<Vec<FetchKey>, Fault> {
         let withheld = self.waiting.range(Turn::withheld(0)..);
-        let withheld = withheld.map(|(_, (_, call))| Ok(decode_own::<Open>(call.read()?)?.0.key));
+        let withheld = withheld.map(|(_, (_, call))| Ok(read_call(call)?.0.key));
         self.open.range(..).map(|(key, _)| Ok(*key)).chain(withheld).collect()
     }
 
     /// The incident of the withheld call that has this key, if there is one.
     pub fn withheld_under(&self, key: FetchKey) -> Result<Option<u64>, Fault> {
         for (turn, (_, call)) in self.waiting.range(Turn::withheld(0)..) {
-            if decode_own::<Open>(call.read()?)?.0.key == key {
+            if read_call(call)?.0.key == key {
                 return Ok(Some(turn.number));
             }
         }
@@ -187,7 +186,7 @@ impl Fetches {
     }
 
     pub fn close_withheld(&mut self, incident: u64) -> Result<Open, Fault> {
-        decode_own(self.leave_line(Turn::withheld(incident)).1.read()?)
+        read_call(&self.leave_line(Turn::withheld(incident)).1)
     }
 
     /// Takes out a call, if it is open.
@@ -195,7 +194,7 @@ impl Fetches {
         let Some(call) = self.open.remove(&key) else { return Ok(None) };
         self.weight -= weight(&call);
         self.servers.remove(&call);
-        decode_own(call.read()?).map(Some)
+        read_call(&call).map(Some)
     }
 
     pub fn open(&mut self, fetch: Fetch, call: Stored, opened: &mut Vec<Fetch>) {
@@ -215,14 +214,32 @@ impl Fetches {
             && self.waiting.get(&turn).is_some_and(|(of, call)| self.has_room_for(*of, call))
         {
             let (origin, call) = self.leave_line(turn);
-            let (fetch, vat, waiter): Open = decode_own(call.read()?)?;
+            let (fetch, vat, waiter) = read_call(&call)?;
             let requester = Requester::of(origin);
             let fetch = Fetch { key: self.unused(fetch.key), opened: batch, requester, ..fetch };
-            let call = Stored::new(encode(&mut Vec::new(), &(&fetch, vat, waiter)));
+            let call = store_call(&mut Vec::new(), (&fetch, vat, waiter));
             self.open(fetch, call, opened);
         }
         Ok(())
     }
+}
+
+/// A call's delay follows the rest, if it has one. Format 7 had none.
+pub(crate) fn store_call(scratch: &mut Vec<u8>, call: (&Fetch, VatId, Waiter)) -> Stored {
+    encode(scratch, &call);
+    if call.0.delay_ms > 0 {
+        append(scratch, &call.0.delay_ms);
+    }
+    Stored::new(&scratch[..])
+}
+
+pub(super) fn read_call(call: &Stored) -> Result<Open, Fault> {
+    let damaged = || Fault::Damaged("not a valid call to the outside".into());
+    let (mut open, rest) = take::<Open>(call.read()?).ok_or_else(damaged)?;
+    if !rest.is_empty() {
+        open.0.delay_ms = decode_own(rest)?;
+    }
+    Ok(open)
 }
 
 pub(super) fn weight(call: &Stored) -> u64 {

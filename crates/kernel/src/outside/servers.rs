@@ -2,12 +2,8 @@
 
 use std::collections::BTreeMap;
 
-use crank_abi::HttpRequest;
-use xxhash_rust::xxh3::xxh3_64;
-
-use crate::api::fault::decode_own;
 use crate::checkpoint::stored::Stored;
-use crate::outside::fetch::{Open, weight};
+use crate::outside::fetch::{read_call, weight};
 
 /// The weight of the calls to each, by a hash of its host and port. None is zero.
 #[derive(Debug, Default)]
@@ -32,8 +28,5 @@ impl Servers {
 
 /// Nothing for a call that names none. Damage is reported when the call is next read for its own sake.
 fn server_of(call: &Stored) -> Option<u64> {
-    let (fetch, ..): Open = decode_own(call.read().ok()?).ok()?;
-    let HttpRequest { url, .. } = serde_cbor_2::from_slice(&fetch.request).ok()?;
-    let authority = url.split_once("://")?.1.split(['/', '?', '#']).next()?;
-    Some(xxh3_64(authority.to_ascii_lowercase().as_bytes()))
+    read_call(call).ok()?.0.server()
 }

@@ -8,7 +8,7 @@
 //! 5. Otherwise it [sends them](crate::tasks::unwinding), newest first. It is `failed` if all succeed, and stalls at the first that does not.
 //! 6. The kernel cannot check an undo that an app has written. So a request in which one has run fails as *compensated*.
 //! 7. A request to the outside that has timed out may still be under way. So it leaves a *grace period*, which is handed over too.
-//!    A handler that fails sleeps for that long before its first undo.
+//!    A handler that fails sleeps for that long before its first undo, or before it tells a caller that might refund.
 //!
 //! When a branch asks its home for a change, the home's reply brings an undo like any other. The crank that hears that
 //! reply drops the undo and counts the change as its own. So the change stands or falls with that crank, as it would if
@@ -28,6 +28,7 @@ use crate::collections::prefetch::prefetch;
 use crate::messages::message::{Handover, Verdict};
 use crate::tasks::crank_undos::CrankUndos;
 use crate::tasks::format_6;
+use crate::tasks::overdue::Overdue;
 use crate::tasks::task::{OpenCall, Purpose};
 use crate::{Fault, VALUE_BYTES_MAX, escrow};
 
@@ -35,6 +36,8 @@ use crate::{Fault, VALUE_BYTES_MAX, escrow};
 const COMPENSATED: u8 = 16;
 /// Another. The grace period then follows, in two bytes.
 const HAS_GRACE: u8 = 32;
+/// Another. An [`Overdue`] then comes last, in eight bytes.
+const HAS_OVERDUE: u8 = 64;
 
 /// The undos and the mark of a task: those of its committed cranks, and those that were handed to it.
 #[derive(Debug, Clone, Default, Serialize, Deserialize)]
@@ -52,6 +55,8 @@ pub(crate) struct Undos {
     /// It is a length and not a time, since kernels' clocks differ.
     #[serde(deserialize_with = "format_7::added")]
     grace_ms: u16,
+    #[serde(deserialize_with = "format_7::added")]
+    overdue: Overdue,
 }
 
 /// How a list of undos stood, in a transaction.
@@ -162,6 +167,11 @@ impl Undos {
     /// How long to sleep before the first undo, if at all.
     pub fn take_grace_ms(&mut self) -> Option<u64> {
         Some(std::mem::take(&mut self.grace_ms).into()).filter(|it| *it > 0)
+    }
+
+    /// The calls that have timed out, in this task or in one that it has heard from.
+    pub fn overdue(&self) -> Overdue {
+        self.overdue
     }
 
     /// Adds an undo that the kernel has written for a task that is about to fail.
@@ -310,13 +320,15 @@ impl Undos {
     #[inline(never)]
     fn receive_undos(&mut self, undos: &[u8], status: Status) {
         let Some((mut undos, rest)) = take::<Vec<Undo>>(undos) else { return self.mark() };
-        if rest.first().is_some_and(|flags| flags & COMPENSATED != 0) {
+        let (flags, rest) = rest.split_first().unwrap_or((&0, rest));
+        if flags & COMPENSATED != 0 {
             self.note_compensation();
         }
-        if let [flags, low, high] = *rest
-            && flags & HAS_GRACE != 0
-        {
-            self.grace_ms = self.grace_ms.max(u16::from_le_bytes([low, high]));
+        if let Some(grace) = rest.first_chunk().filter(|_| flags & HAS_GRACE != 0) {
+            self.grace_ms = self.grace_ms.max(u16::from_le_bytes(*grace));
+        }
+        if let Some(overdue) = rest.last_chunk().filter(|_| flags & HAS_OVERDUE != 0) {
+            self.overdue = self.overdue.and(Overdue::from_bytes(*overdue));
         }
         if undos.is_empty() || self.is_final && status == Status::Received {
             return;
@@ -334,7 +346,10 @@ impl Undos {
         let mut handover = Handover { has_effects, is_marked, has_changed_escrow, undos: &[] };
         // A handler that goes on can no longer take back what it has answered for.
         self.is_marked |= has_effects;
-        let has_news = !self.list.is_empty() || self.is_compensated() || self.grace_ms > 0;
+        let has_news = !self.list.is_empty()
+            || self.is_compensated()
+            || self.grace_ms > 0
+            || !self.overdue.is_none();
         if self.is_list_only || !has_news {
             return handover;
         }
@@ -351,7 +366,7 @@ impl Undos {
             buffer.clear();
             append(buffer, &due);
         }
-        append_flags(buffer, self.is_compensated(), self.grace_ms);
+        append_flags(buffer, self.is_compensated(), self.grace_ms, self.overdue);
         Handover { undos: buffer, ..handover }
     }
 
@@ -395,20 +410,26 @@ impl Undos {
 }
 
 /// The undos of a handover that brings only a grace period.
-pub(crate) fn hand_over_grace(grace_ms: u16) -> Vec<u8> {
+pub(crate) fn hand_over_grace(grace_ms: u16, overdue: Overdue) -> Vec<u8> {
     let mut buffer = Vec::new();
     append(&mut buffer, &Vec::<Undo>::new());
-    append_flags(&mut buffer, false, grace_ms);
+    append_flags(&mut buffer, false, grace_ms, overdue);
     buffer
 }
 
-fn append_flags(buffer: &mut Vec<u8>, is_compensated: bool, grace_ms: u16) {
-    let flags = if is_compensated { COMPENSATED } else { 0 };
-    if grace_ms > 0 {
-        buffer.push(flags | HAS_GRACE);
-        buffer.extend(grace_ms.to_le_bytes());
-    } else if is_compensated {
+fn append_flags(buffer: &mut Vec<u8>, is_compensated: bool, grace_ms: u16, overdue: Overdue) {
+    let flag = |flag, is_set| if is_set { flag } else { 0 };
+    let flags = flag(COMPENSATED, is_compensated)
+        | flag(HAS_GRACE, grace_ms > 0)
+        | flag(HAS_OVERDUE, !overdue.is_none());
+    if flags != 0 {
         buffer.push(flags);
+    }
+    if grace_ms > 0 {
+        buffer.extend(grace_ms.to_le_bytes());
+    }
+    if !overdue.is_none() {
+        buffer.extend(overdue.to_bytes());
     }
 }
 
@@ -448,7 +469,7 @@ fn the_grace_period_of_a_call_goes_to_each_caller_in_turn() {
     let returned =
         |handover| Verdict::Returned { result: &[], handover, account: Default::default() };
     let (mut callee, mut caller) = (Undos::default(), Undos::default());
-    let (timed_out, mut buffer) = (hand_over_grace(8000), Vec::new());
+    let (timed_out, mut buffer) = (hand_over_grace(8000, Overdue::default()), Vec::new());
     let fetch = OpenCall { purpose: Purpose::UndoableFetch, ..call };
     callee.end_call(fetch, &returned(Handover { undos: &timed_out, ..Handover::MARKED }));
     callee.note_compensation();

@@ -1,9 +1,9 @@
 //! Undos that come too soon or too late.
 //!
-//! After a timeout, the kernel has a request's undos wait, and its leader holds back that request's next calls to the same server.
+//! After a timeout, the kernel has a request's undos wait, and its next calls to the same server.
 
 use crank_abi::{Failure, FailureKind, HttpAnswer};
-use crank_kernel::{Fetch, Fetched, Input};
+use crank_kernel::{Answer, Fetch, Fetched, Input, Query};
 use probe_actors::Step;
 
 use crate::cluster::{Cluster, encode};
@@ -59,4 +59,58 @@ fn a_call_that_has_waited_for_room_names_the_same_request_as_its_undo() {
     let (charge, refund) = (charge.requester, asked(&cluster, 0, REFUND).unwrap().requester);
     assert!(refund.request.is_some() && refund.is_undo && !charge.is_undo);
     assert_eq!(charge.request, refund.request, "the leader cannot have the refund wait");
+}
+
+fn post(url: &str) -> Step {
+    Step::Fetch("POST".into(), url.into(), 1000)
+}
+
+/// Has a script's charge time out, and gives the delay of its refund. Any leader goes by that.
+fn delay_of_refund(script: impl FnOnce(String, String) -> Vec<Step>) -> Option<u16> {
+    let (mut cluster, [near, far, _]) = stage(Calm, 1);
+    cluster.begin(&far, &script(near, far.clone()));
+    cluster.drain();
+    let charge = asked(&cluster, 0, CHARGE).unwrap();
+    time_out(&mut cluster, &charge);
+    cluster.pass_time(100);
+    let refund = (0..2).find_map(|kernel| {
+        let Answer::Fetches(open) = cluster.query(kernel, &Query::Fetches) else { unreachable!() };
+        open.into_iter().next()
+    });
+    refund.map(|it| it.delay_ms)
+}
+
+#[test]
+fn a_refund_from_a_catch_waits_on_any_kernel_and_under_any_leader() {
+    let after_charge = |step: fn(String) -> Step| {
+        delay_of_refund(|near, far| vec![Step::Call(near, vec![post(CHARGE), step(far)])])
+    };
+    let delays = [
+        after_charge(|_| post(REFUND)),
+        after_charge(|far| Step::Call(far, vec![post(REFUND)])),
+        after_charge(|far| Step::Send(far, vec![post(REFUND)])),
+        after_charge(|far| Step::Forward(far, vec![post(REFUND)])),
+        after_charge(|_| Step::After(1, vec![post(REFUND)])),
+        delay_of_refund(|near, _| vec![Step::Call(near, vec![post(CHARGE)]), post(REFUND)]),
+    ];
+    assert!(delays.iter().all(|it| it.is_some_and(|it| it > 4000)), "{delays:?}");
+}
+
+#[test]
+fn a_caller_hears_that_a_charge_has_stalled_only_once_it_can_refund() {
+    let (mut cluster, [near, far, _]) = stage(Calm, 1);
+    let charge = Step::Join(vec![(near, vec![post(CHARGE), Step::Refuse])]);
+    cluster.begin(&far, &[charge, post(REFUND)]);
+    cluster.drain();
+    let charge = asked(&cluster, 0, CHARGE).unwrap();
+    time_out(&mut cluster, &charge);
+    assert!(asked(&cluster, 1, REFUND).is_none(), "the refund goes at once");
+    cluster.pass_time(5000);
+    assert!(asked(&cluster, 1, REFUND).is_some());
+}
+
+#[test]
+fn a_call_to_another_server_does_not_wait_for_one_that_has_timed_out() {
+    let script = |near, _| vec![Step::Call(near, vec![post(CHARGE), post("http://other/charge")])];
+    assert_eq!(delay_of_refund(script), Some(0));
 }

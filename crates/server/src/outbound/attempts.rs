@@ -191,6 +191,7 @@ mod tests {
             app,
             request: serde_cbor_2::to_vec(&request).unwrap().into(),
             may_be_repeat: false,
+            delay_ms: 0,
             requester: Default::default(),
         };
         Call::prepare(&fetch, &allowed, &Default::default()).unwrap()

@@ -260,6 +260,7 @@ async fn the_server_gets_a_secret_and_the_actor_sees_only_its_name() {
         app: "shop".into(),
         request: serde_cbor_2::to_vec(&request).unwrap().into(),
         may_be_repeat: false,
+        delay_ms: 0,
         requester: Default::default(),
     };
     let call = Call::prepare(&fetch, &allowed, &secrets.parse().unwrap()).unwrap();

@@ -14,6 +14,7 @@ mod secrets;
 
 use std::collections::BTreeMap;
 use std::sync::{Arc, OnceLock};
+use std::time::Duration;
 
 use crank_abi::{Failure, FailureKind, HttpAnswer};
 use crank_kernel::{Fetched, KernelId};
@@ -23,6 +24,7 @@ use reqwest::{Client, redirect, retry};
 use tokio::runtime::Handle;
 use tokio::sync::Semaphore;
 use tokio::task::JoinSet;
+use tokio::time::sleep;
 
 pub use self::allowed::Allowed;
 use self::attempts::Attempts;
@@ -89,6 +91,9 @@ impl Caller {
                 let span = Tracer::get().and_then(|tracer| tracer.span_of(&fetch));
                 span.iter().for_each(|span| call.carry(span.context()));
                 if !call.only_reads() {
+                    if fetch.delay_ms > 0 {
+                        sleep(Duration::from_millis(fetch.delay_ms.into())).await;
+                    }
                     self.overdue.make_way(fetch.requester, call.origin).await;
                 }
                 let answer = match self.client.get_or_init(connect) {

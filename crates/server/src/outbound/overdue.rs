@@ -1,7 +1,8 @@
 //! Calls that have timed out, and that their server may yet carry out.
 //!
 //! A refund that overtook such a call would leave the charge standing. The kernel has undos wait for the call's
-//! [grace period](Fetch::grace_ms). A handler may also send a refund itself, so its request's next calls to that server wait as long.
+//! [grace period](Fetch::grace_ms). It also [delays](Fetch::delay_ms) the calls of each task that has heard of the timeout.
+//! This holds back the same request's other calls to that server, such as those of a handler that runs beside.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
