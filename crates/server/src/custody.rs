@@ -334,6 +334,7 @@ fn go_round(
             Vec::new()
         });
         for rot in found {
+            trip.uploader.note_damage(&rot);
             api.metrics.archive_damage.add(1);
             let words = format!(
                 "the shared store is damaged: {rot}; put that back from an export or an earlier version"

@@ -222,7 +222,8 @@ impl Uploader {
         let next = self.reached().next();
         let is_lacking = next <= kept.checkpoint.batch && !spans.iter().any(|it| it.contains(next));
         let is_held_up = is_lacking && self.still > GAP_ROUNDS;
-        let mut is_past_gap = self.lost.is_some() && self.reached() == kept.checkpoint.batch;
+        let has_gap = self.lost.is_some() || self.fresh_start.is_wanted;
+        let mut is_past_gap = has_gap && self.reached() == kept.checkpoint.batch;
         if is_held_up {
             self.carry_beyond(leads, &kept, &spans, &spares)?;
             is_past_gap = self.beyond.sent.iter().any(|it| it.last == kept.checkpoint.batch);

@@ -4,10 +4,12 @@ use std::sync::{Arc, Mutex};
 
 use bytes::Bytes;
 use crank_kernel::BatchIndex;
+use crank_storage::checkpoint::{Manifest, landmark};
 use crank_storage::segment::Span;
 use crank_storage::{Rot, Scrub, Store, StoreError};
 
 use crate::group::KERNEL;
+use crate::script::{SANDBOX, settings};
 use crate::shared::Depot;
 
 fn pruned() -> Depot {
@@ -97,4 +99,37 @@ fn a_file_that_cannot_be_read_is_reported_and_hides_no_other_but_an_outage_is_no
     while scrub.round(0).unwrap().is_empty() {}
     frozen.lock().unwrap().clear();
     assert_eq!(scrub.round(0), Err(cause));
+}
+
+#[test]
+fn a_restore_can_begin_after_whatever_the_scrub_has_found() {
+    let mut depot = pruned();
+    let (store, last) = (depot.shared.kernel(KERNEL), landmark::name(BatchIndex(40)));
+    let mend = |depot: &mut Depot| {
+        scrub(depot, 0).iter().for_each(|rot| depot.uploaders[0].note_damage(rot));
+        (0..20).for_each(|_| depot.round(0, true).unwrap());
+        let file = store.get(&last).unwrap().expect("no checkpoint follows the damage");
+        let manifest = Manifest::decode(KERNEL, &file).unwrap();
+        manifest.restore(&settings(1), &SANDBOX, &|id| store.get(&id.name())).unwrap();
+        manifest
+    };
+    let lose_landmarks = |depot: &Depot| {
+        depot.stored("checkpoints").iter().for_each(|it| store.delete(it).unwrap());
+    };
+    let segments = depot.stored("history");
+    lose_landmarks(&depot);
+    depot.disk.flip(&format!("kernels/0/{}", segments[1]));
+    let piece = mend(&mut depot).pieces().next().unwrap();
+    for name in [piece.name(), last.clone()] {
+        depot.disk.flip(&format!("kernels/0/{name}"));
+        mend(&mut depot);
+    }
+    store.delete(&segments[2]).unwrap();
+    lose_landmarks(&depot);
+    mend(&mut depot);
+
+    let puts = |depot: &Depot| depot.disk.faults.lock().unwrap().puts;
+    let before = puts(&depot);
+    mend(&mut depot);
+    assert_eq!(puts(&depot), before, "old damage has it sent again");
 }
