@@ -5,5 +5,6 @@
 - **The cause.** It was written once, and the scrub reads only history. The same held for `archive.json`, `whereabouts.json`, and the files of snapshots and revocations. A generation without its `archive.json` was even passed over for the one before.
 - **The fix.** Nodes and a recovery in place take the inheritance from the map. The first kernel's nodes read all those files back and write them again, with a warning in the log. A reader without a cluster takes a damaged inheritance for a gap, and refuses a last generation that has an id and no owner.
 - **The cost.** Each of those nodes reads up to 11 small files every 5 s.
-- **What is left.** Once no node runs, nothing is mended. A damaged `archive.json`, `whereabouts.json` or revocation then stops a recovery, which names the file. A damaged `store-id` is never written again, since that is how a store is known; `CrankArchiveFailing` fires.
-- **The tests.** `nodes_write_the_small_files_of_their_store_again`, and the one in `storage/src/inheritance.rs`.
+- **Once no node runs,** nothing is mended, and a damaged `archive.json`, `whereabouts.json` or revocation stopped a recovery. So the nodes keep a copy of those and of the inheritance in `spares/`, which a reader takes in place of a damaged file. That costs two more reads of each.
+- **What is left.** A spare may be 5 s behind. It does not stand in for a file that is gone, though it can be copied back. A damaged `store-id` is never written again, since that is how a store is known; `CrankArchiveFailing` fires.
+- **The tests.** `nodes_write_the_small_files_of_their_store_again`, `a_small_file_that_is_damaged_once_no_node_runs_stops_no_recovery`, and the one in `storage/src/inheritance.rs`.

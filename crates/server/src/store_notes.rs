@@ -1,9 +1,10 @@
 //! The small files of the shared store, which a restore needs beside the history.
 //!
-//! Every node knows what they must say. So they are read back, and one that is lost or damaged is written again.
+//! Every node knows what they must say. So they are read back, and one that is lost or damaged is written again. Those that a
+//! recovery cannot do without also have a [spare], for damage that comes once no node runs.
 
 use crank_control::Map;
-use crank_storage::{SharedStore, Store, StoreError, Whereabouts};
+use crank_storage::{SharedStore, Store, StoreError, Whereabouts, spare};
 
 use crate::inherited::Inherited;
 use crate::snapshot_notes::{self, Archived};
@@ -33,6 +34,9 @@ impl StoreNotes {
             return;
         }
         let Ok(was_damaged) = shared.mend_owner() else { return };
+        let report = |name: &str, was_mended: Result<bool, StoreError>| {
+            report(name, was_mended.and_then(|it| keep_spare(&root, name).map(|()| it)));
+        };
         report(SharedStore::OWNER, Ok(was_damaged));
         report(Whereabouts::FILE, mend_whereabouts(&root, own));
         let turn = self.rounds / PAUSE_ROUNDS;
@@ -54,10 +58,15 @@ fn mend_whereabouts(
     root: &dyn Store,
     own: impl FnOnce() -> Whereabouts,
 ) -> Result<bool, StoreError> {
-    match Whereabouts::read(root) {
-        Ok(Some(_)) => Ok(false),
-        Ok(None) | Err(_) => own().write(root).map(|()| true),
+    match root.get(Whereabouts::FILE) {
+        Ok(Some(file)) if spare::is_intact(&file) => Ok(false),
+        _ => own().write(root).map(|()| true),
     }
+}
+
+fn keep_spare(root: &dyn Store, name: &str) -> Result<(), StoreError> {
+    let file = root.get(name)?.filter(|it| spare::is_intact(it));
+    file.map_or(Ok(()), |it| spare::keep(root, name, it))
 }
 
 /// The few whose turn it is.

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use bytes::Bytes;
 use crank_control::{Fact, Map, Version};
 use crank_kernel::Hash;
-use crank_storage::{Store, StoreError, envelope};
+use crank_storage::{Store, StoreError, envelope, spare};
 
 use crate::cluster::trust::Revoked;
 
@@ -46,7 +46,8 @@ impl SavedRevocations {
 /// Saves one, with its time.
 pub fn save(store: &dyn Store, revoked: &Revoked, at_ms: u64) -> Result<(), StoreError> {
     let (name, file) = file_of(revoked, at_ms);
-    store.put(&name, file)
+    store.put(&name, file.clone())?;
+    spare::keep(store, &name, file)
 }
 
 /// The name and content of the file for each of a map's.
@@ -66,7 +67,7 @@ pub fn stored_revocations(store: &dyn Store, map: &Map) -> Result<Vec<Fact>, Sto
         |name: &String| name.rsplit('/').next().is_some_and(|it| it.parse::<Hash>().is_ok());
     for name in store.list(FOLDER)?.into_iter().filter(is_ours) {
         let damaged = |damage| StoreError::Failed(format!("{name} is damaged: {damage}"));
-        let file = store.get(&name)?.unwrap_or_default();
+        let file = spare::read(store, &name)?.unwrap_or_default();
         all.push(envelope::unwrap_json::<(Revoked, u64)>(&file).map_err(damaged)?);
     }
     // Of two for one principal, the later must prevail.

@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::{PieceId, landmark};
 use crate::segment::{self, Segment, Span};
-use crate::{ObjectStore, SharedStore, Store, StoreError, envelope, shared};
+use crate::{ObjectStore, SharedStore, Store, StoreError, envelope, shared, spare};
 
 const GENERATION: &str = "generation-";
 const FILE: &str = "inheritance.json";
@@ -128,7 +128,8 @@ impl Heir {
     /// A store that is not claimed yet has none. If the file is damaged, the old history is a gap, and the rest can be read.
     fn ancestors(&self) -> Result<&[Ancestor], StoreError> {
         if self.inheritance.get().is_none() && SharedStore::is_in(&*self.own)? {
-            let read = self.own.get(FILE)?.and_then(|it| envelope::unwrap_json(&it).ok());
+            let read =
+                spare::read(&*self.own, FILE)?.and_then(|it| envelope::unwrap_json(&it).ok());
             _ = self.inheritance.set(read.unwrap_or_default());
         }
         Ok(self.inheritance.get().map_or(&[], |it| &it.0))

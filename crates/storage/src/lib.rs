@@ -38,6 +38,7 @@ pub mod segment;
 mod shared;
 mod signing;
 mod space;
+pub mod spare;
 mod stamp;
 mod store;
 mod stored;

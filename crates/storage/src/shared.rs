@@ -8,6 +8,7 @@
 //! succession.json                 whether a restore or a recovery has taken its place
 //! inheritance.json                what it has from the stores of earlier generations
 //! snapshots/ID.json               where every kernel stood at a snapshot
+//! spares/                         a second copy of the small files that a restore reads
 //! kernels/7/history/FIRST-LAST    segments, each written once
 //! kernels/7/checkpoints/BATCH     landmarks,
 //! kernels/7/pieces/HASH           and their records
@@ -25,12 +26,11 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crank_kernel::{Hash, KernelId, Settings, Time};
-use serde::de::IgnoredAny;
 use serde::{Deserialize, Serialize};
 
 use crate::checkpoint::landmark;
 use crate::tail::Tail;
-use crate::{Inventory, Moment, Store, StoreError, envelope, mark, reader, second_history};
+use crate::{Inventory, Moment, Store, StoreError, envelope, mark, reader, second_history, spare};
 
 const OWNER: &str = "archive.json";
 pub(crate) const ID: &str = "store-id";
@@ -112,7 +112,7 @@ impl SharedStore {
             owner: Named,
         }
         let damaged = |damage| StoreError::Failed(format!("{OWNER} is damaged: {damage}"));
-        let file = store.get(OWNER)?.map(|it| envelope::unwrap_json::<File>(&it));
+        let file = spare::read(store, OWNER)?.map(|it| envelope::unwrap_json::<File>(&it));
         Ok(file.transpose().map_err(damaged)?.map(|it| it.owner.cluster))
     }
 
@@ -159,10 +159,8 @@ impl SharedStore {
     /// Says again whose it is, if that file is lost or damaged, and tells whether it was. One that is intact stays,
     /// whoever it names, and so does any file at a place that is not known by its id.
     pub fn mend_owner(&self) -> Result<bool, StoreError> {
-        let is_damaged = |file: Bytes| {
-            envelope::check_format(&file).is_ok()
-                && envelope::unwrap_json::<IgnoredAny>(&file).is_err()
-        };
+        let is_damaged =
+            |file: Bytes| envelope::check_format(&file).is_ok() && !spare::is_intact(&file);
         let is_due = self.id().is_some() && self.root().get(OWNER)?.is_none_or(is_damaged);
         if is_due {
             self.root().put(OWNER, self.owner.encode())?;
@@ -300,7 +298,7 @@ pub(crate) fn check_id(store: &dyn Store, name: &str, id: &str) -> Result<(), St
 
 impl Owner {
     fn of(store: &dyn Store) -> Result<Option<Self>, StoreError> {
-        let Some(file) = store.get(OWNER)? else { return Ok(None) };
+        let Some(file) = spare::read(store, OWNER)? else { return Ok(None) };
         envelope::check_format(&file)
             .map_err(|other| StoreError::Failed(format!("the shared store {other}")))?;
         let OwnerFile { owner, .. } = envelope::unwrap_json(&file)

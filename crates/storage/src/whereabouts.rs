@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{Store, StoreError, envelope};
+use crate::{Store, StoreError, envelope, spare};
 
 /// One generation of a cluster, and the places at which it shows that it is alive.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,7 +43,9 @@ impl Whereabouts {
     /// Those that a shared store or an export has.
     pub fn read(store: &dyn Store) -> Result<Option<Self>, StoreError> {
         let damaged = |damage| StoreError::Failed(format!("{} is damaged: {damage}", Self::FILE));
-        store.get(Self::FILE)?.map(|it| envelope::unwrap_json(&it).map_err(damaged)).transpose()
+        spare::read(store, Self::FILE)?
+            .map(|it| envelope::unwrap_json(&it).map_err(damaged))
+            .transpose()
     }
 
     /// Writes them, unless they are there already.

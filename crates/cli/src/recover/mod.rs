@@ -6,6 +6,7 @@ mod phase;
 mod promotion;
 mod proposal;
 mod records;
+mod stock;
 mod tokens;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -30,6 +31,7 @@ use self::members::Members;
 use self::phase::showing;
 use self::promotion::Promotion;
 use self::proposal::Proposal;
+use self::stock::Stock;
 use self::tokens::Tokens;
 use crate::export::{create_privately, location};
 use crate::remote::Remote;
@@ -219,7 +221,12 @@ impl Options {
             id: Hash::of(&[&hash.0[..], &given].concat()).short(),
         };
         let sent_report = |hash| members.report_of(generation_of(hash));
-        if self.accept.map(sent_report).transpose()?.flatten().is_none() {
+        let is_ready = match self.accept.map(sent_report).transpose()?.flatten() {
+            Some(sent) => read_sent(&sent)?.1.is_in(&found.stores)?,
+            None => false,
+        };
+        if !is_ready {
+            let stock = Stock::of(&found.stores)?;
             self.with_recovery(found, |planned| {
                 let written = planned.write()?;
                 self.check_accepted(&written.proposal)?;
@@ -230,6 +237,9 @@ impl Options {
                 if self.plan || !is_accepted && sent_report(hash).is_ok_and(|it| it.is_some()) {
                     return Ok(());
                 }
+                let mut sent = written.proposal.json(true);
+                sent[Stock::MEMBER] = serde_json::to_value(&stock)?;
+                written.export.put(crank_server::REPORT, sent.to_string().into())?;
                 let (kept, lost) = &planned.snapshots;
                 let mut facts = crank_server::facts_of_recovery(&old, hash, (kept, lost));
                 facts.extend(kept.iter().map(|it| crank_server::snapshot_note(it)));
@@ -250,8 +260,7 @@ impl Options {
         }
         let Some(hash) = self.accept else { return Ok(()) };
         let (generation, sent) = (generation_of(hash), sent_report(hash)?);
-        let accepted: serde_json::Value =
-            serde_json::from_slice(&sent.context("a node has lost its files; run this again")?)?;
+        let (accepted, _) = read_sent(&sent.context("a node has lost its files; run this again")?)?;
         members.install(generation)?;
         let describe = || {
             "installed; waiting for the nodes to load it, and to fetch the history that they lack"
@@ -389,7 +398,6 @@ impl Planned<'_> {
             Some(_) => self.proposal.bound_to(&written.short),
             None => self.proposal.with_warnings(&written.short),
         };
-        export.put(crank_server::REPORT, proposal.json(true).to_string().into())?;
         Ok(Written { export, proposal, kept, took: began.elapsed(), _folder: folder })
     }
 }
@@ -446,6 +454,13 @@ impl Found {
         }
         Ok(Box::new(folder))
     }
+}
+
+/// The report that the nodes were sent, and what the store had then.
+fn read_sent(sent: &[u8]) -> Result<(serde_json::Value, Stock)> {
+    let mut report: serde_json::Map<_, _> = serde_json::from_slice(sent)?;
+    let stock = serde_json::from_value(report.remove(Stock::MEMBER).unwrap_or_default())?;
+    Ok((report.into(), stock))
 }
 
 /// How far the kernels have been run from their checkpoints, while that goes on.

@@ -313,3 +313,43 @@ fn nodes_write_the_small_files_of_their_store_again() {
     let words = String::from_utf8_lossy(&ran.stderr);
     assert!(!ran.status.success() && words.contains("there is no archive.json"), "{words}");
 }
+
+#[test]
+fn a_small_file_that_is_damaged_once_no_node_runs_stops_no_recovery() {
+    let store = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let place = store.path().to_str().unwrap();
+    let mut cluster = setup(3, 1).flags(["--archive", place]).start().unwrap();
+    make_history(&cluster);
+    let names = ["archive.json", "whereabouts.json"];
+    let is_ready = |_: &Cluster| {
+        let has_spares = names.iter().all(|it| store.path().join("spares").join(it).exists());
+        first_segment(store.path()).filter(|_| has_spares)
+    };
+    cluster.wait_for("the spares and a segment", is_ready).unwrap();
+    cluster.kill(&cluster.running()).unwrap();
+    let last = path(&cluster, "last");
+    let hash = || crank(&cluster, &["recover", "--from", place, "--to", &last])["hash"].take();
+    let before = hash();
+    names.iter().for_each(|it| fs::write(store.path().join(it), "rot").unwrap());
+    assert_eq!(hash(), before);
+}
+
+#[test]
+fn a_report_is_not_accepted_once_the_store_has_a_gap_that_it_does_not_name() {
+    let store = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+    let flags = ["--archive", store.path().to_str().unwrap(), "--local-batches", "1"];
+    let mut cluster = setup(3, 1).flags(flags).start().unwrap();
+    make_history(&cluster);
+    make_history(&cluster);
+    let pruned = |it: &Cluster| {
+        first_segment(store.path()).filter(|_| first_segment(&it.node(3).data_dir).is_none())
+    };
+    let segment = cluster.wait_for("the first segment to be pruned", pruned).unwrap();
+    lose_all_disks_but_the_third(&mut cluster);
+    let first = try_to_recover(&cluster, &[]).unwrap();
+    fs::remove_file(segment).unwrap();
+    let refusal = try_to_recover(&cluster, &["--accept", first["hash"].as_str().unwrap()]);
+    assert!(refusal.unwrap_err().contains("read the report"));
+    let report = recover(&mut cluster, &[]);
+    assert!(report["warnings"].to_string().contains("have no copy"), "{report}");
+}
