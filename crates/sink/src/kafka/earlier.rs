@@ -20,6 +20,11 @@ impl EarlierRecords {
         self.0.is_empty()
     }
 
+    /// What the records of a partition must say, so that a further sink knows of these too.
+    pub fn ahead_in(&self, partition: u32) -> Option<&str> {
+        furthest(self.0.iter().filter(|it| it.0 == partition).map(|it| it.1.as_str()))
+    }
+
     /// Asks the feed which of them a recovery has lost. A partition that gets its retractions is then forgotten.
     pub async fn take_retractions(
         &mut self,
@@ -77,7 +82,12 @@ async fn check_is_old(feed: &Feed<'_, impl Source>, cursor: &str) -> Result<(), 
     }
 }
 
-fn time_ms(cursor: &str) -> Option<u64> {
+/// The cursor with the latest time. Of several, it is the last.
+pub fn furthest<T: AsRef<str>>(cursors: impl Iterator<Item = T>) -> Option<T> {
+    cursors.max_by_key(|it| time_ms(it.as_ref()))
+}
+
+pub fn time_ms(cursor: &str) -> Option<u64> {
     cursor.split('-').next()?.parse().ok()
 }
 

@@ -31,14 +31,17 @@ const TOO_LARGE: [c_int; 2] = [10, 18];
 /// `UNSUPPORTED_COMPRESSION_TYPE` and `INVALID_RECORD`.
 const UNFIT: [c_int; 11] = [-186, -165, 17, 21, 32, 33, 35, 43, 44, 76, 87];
 
+/// The header in which a repeat says how far its partition had come before.
+pub const FURTHEST: &CStr = c"crank-furthest";
+
 pub type Handle = *mut c_void;
 type Text = *const c_char;
 
 /// Declares the functions that are used, as `rdkafka.h` does without their prefix.
 macro_rules! functions {
-    ($($name:ident($($argument:ty),*) $(-> $result:ty)?;)*) => {
+    ($($name:ident $arguments:tt $(-> $result:ty)?;)*) => {
         pub struct Functions {
-            $(pub $name: unsafe extern "C" fn($($argument),*) $(-> $result)?,)*
+            $(pub $name: unsafe extern "C" fn $arguments $(-> $result)?,)*
             _library: Library,
         }
 
@@ -66,11 +69,13 @@ functions! {
     topic_destroy(Handle);
     metadata(Handle, c_int, Handle, *mut *const Metadata, c_int) -> c_int;
     metadata_destroy(*const Metadata);
-    produce(Handle, i32, c_int, *const u8, usize, *const u8, usize, Handle) -> c_int;
+    producev(Handle, ...) -> c_int;
     flush(Handle, c_int) -> c_int;
     consume_start(Handle, i32, i64) -> c_int;
     consume(Handle, i32, c_int) -> *mut Message;
     consume_stop(Handle, i32) -> c_int;
+    message_headers(*const Message, *mut Handle) -> c_int;
+    header_get_last(Handle, Text, *mut *const u8, *mut usize) -> c_int;
     message_destroy(*mut Message);
     last_error() -> c_int;
     fatal_error(Handle, *mut c_char, usize) -> c_int;

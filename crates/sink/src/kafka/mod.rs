@@ -7,6 +7,7 @@ mod library;
 mod producer;
 mod spool;
 mod tail;
+mod topic_end;
 
 use std::path::Path;
 
@@ -14,10 +15,11 @@ use crank_client::Event;
 use tokio::task::block_in_place;
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use self::earlier::EarlierRecords;
+use self::earlier::{EarlierRecords, furthest};
 use self::library::Settings;
 use self::producer::Producer;
 use self::spool::{Header, Spool};
+use self::topic_end::{TopicEnd, stamp_of};
 use crate::retraction::Retraction;
 use crate::{Batch, Destination, Error, Feed, Origin, Saved, Source};
 
@@ -50,6 +52,7 @@ pub struct Kafka {
     is_spent: bool,
     /// Whether this process has compared the folder with the topic.
     has_read_topic: bool,
+    end: TopicEnd,
     spool: Spool,
     header: Header,
 }
@@ -73,6 +76,7 @@ impl Kafka {
             producer,
             is_spent: false,
             has_read_topic: false,
+            end: TopicEnd::default(),
             spool: Spool::open(folder)?,
             header,
         })
@@ -103,35 +107,35 @@ impl Kafka {
         let due = self.header.earlier.take_retractions(feed).await?;
         self.is_spent = true;
         for (partition, event) in &due {
+            self.end.retract(&event.cursor);
             let value = serde_json::to_vec(event).expect("it is plain data");
-            self.producer.send(*partition, &key_in(*partition, event), &value)?;
+            self.producer.send((*partition, None), &key_in(*partition, event), &value)?;
         }
         block_in_place(|| self.producer.flush()).map(|()| !due.is_empty())
     }
 
-    fn send(&self, event: &Event, value: &[u8]) -> Result<(), Error> {
+    fn send(&mut self, event: &Event, value: &[u8]) -> Result<(), Error> {
         let (Event { cursor, actor_type, id, .. }, count) = (event, self.header.partitions);
+        let send = |partition, key: &str| {
+            self.producer.send((partition, self.header.earlier.ahead_in(partition)), key, value)
+        };
         // Any partition may have the events that it takes back.
         if let Some(Retraction::After { .. }) = Retraction::of(event) {
-            // The feed cannot tell a reader that only passes those batches' time from one that had them. In a topic that has later events, it would take those back.
-            if stamp_of(cursor) < self.header.first_stamp {
+            if self.end.is_beyond(cursor) {
                 return Ok(());
             }
-            return (0..count).try_for_each(|it| self.producer.send(it, &key_in(it, event), value));
+            self.end.retract(cursor);
+            return (0..count).try_for_each(|it| send(it, &key_in(it, event)));
         }
+        self.end.pass(cursor);
         let emitter = xxh3_64_with_seed(id.as_bytes(), xxh3_64(actor_type.as_bytes()));
-        self.producer.send((emitter % u64::from(count)) as u32, cursor, value)
+        send((emitter % u64::from(count)) as u32, cursor)
     }
 }
 
 /// The key of a retraction that goes to every partition. It has no place in the feed, so that a repeat from any cursor is dropped.
 fn key_in(partition: u32, Event { cursor, kernel, batch, .. }: &Event) -> String {
     format!("retracted/{}/{kernel}/{batch}/{partition}", stamp_of(cursor))
-}
-
-/// The end of a cursor, which grows with each recovery.
-fn stamp_of(cursor: &str) -> u32 {
-    cursor.split_once('.').and_then(|it| it.1.parse().ok()).unwrap_or(0)
 }
 
 impl Destination for Kafka {
@@ -165,10 +169,9 @@ impl Destination for Kafka {
             self.header = saved;
             if !self.has_read_topic {
                 let Header { topic, partitions, cursor, earlier, .. } = &mut self.header;
-                earlier.add_beyond(
-                    tail::last_cursors(&self.settings, topic, *partitions)?,
-                    cursor.as_deref(),
-                );
+                let last = tail::last_cursors(&self.settings, topic, *partitions)?;
+                self.end = TopicEnd(furthest(last.iter().map(|it| &it.1)).cloned());
+                earlier.add_beyond(last, cursor.as_deref());
             }
             self.deliver(&unconfirmed)?;
             (self.header.cluster, self.has_read_topic) = (Some(origin.cluster.clone()), true);
@@ -184,8 +187,6 @@ impl Destination for Kafka {
         let Header { topic, partitions, .. } = &self.header;
         let last = block_in_place(|| tail::last_cursors(&self.settings, topic, *partitions))?;
         self.header.earlier = EarlierRecords(last);
-        let now = if cursor.is_none() { feed.fix(Some("now")).await? } else { None };
-        self.header.first_stamp = now.as_deref().map_or(0, stamp_of);
         self.retract_earlier(feed).await?;
         let Origin { feed, cluster } = feed.origin.clone();
         (self.header.feed, self.header.cluster) = (feed, Some(cluster));
@@ -203,9 +204,14 @@ impl Destination for Kafka {
             block_in_place(|| self.deliver(&[]))?;
             return Err(Error::Passing("the cluster has been recovered".into()));
         }
-        self.header.earlier.pass(cursor);
         self.header.cursor = Some(cursor.clone());
-        block_in_place(|| self.deliver(events))
+        block_in_place(|| self.deliver(events))?;
+        if self.header.earlier.is_empty() {
+            return Ok(());
+        }
+        // Until the whole batch was there, a partition's last record could be an early repeat.
+        self.header.earlier.pass(cursor);
+        block_in_place(|| self.deliver(&[]))
     }
 }
 

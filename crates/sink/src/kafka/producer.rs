@@ -4,15 +4,24 @@
 
 use std::cell::Cell;
 use std::ffi::c_int;
-use std::ptr::{null, null_mut};
+use std::ptr::null;
 
 use super::library::{
-    ANSWER_LIMIT_MS, Client, Handle, Message, Role, Settings, TIMED_OUT, is_lasting,
+    ANSWER_LIMIT_MS, Client, FURTHEST, Handle, Message, Role, Settings, TIMED_OUT, is_lasting,
 };
 use crate::Error;
 
 /// `RD_KAFKA_MSG_F_COPY`.
 const COPY: c_int = 2;
+
+// `RD_KAFKA_VTYPE_*`, which say what a record's next arguments are.
+const END: c_int = 0;
+const TOPIC: c_int = 2;
+const PARTITION: c_int = 3;
+const VALUE: c_int = 4;
+const KEY: c_int = 5;
+const FLAGS: c_int = 7;
+const HEADER: c_int = 9;
 
 pub struct Producer {
     /// It comes first, so it is dropped before `failure`.
@@ -57,24 +66,30 @@ impl Producer {
         u32::try_from(count).ok().filter(|&it| it > 0).ok_or_else(none)
     }
 
-    /// Queues a record.
-    pub fn send(&self, partition: u32, key: &str, value: &[u8]) -> Result<(), Error> {
-        let Client { functions, topic, .. } = self.client;
-        let (partition, data, length) = (partition.cast_signed(), value.as_ptr(), value.len());
-        // SAFETY: the topic is live, and the library copies key and value before it returns.
-        let status = unsafe {
-            (functions.produce)(
-                topic,
-                partition,
-                COPY,
-                data,
-                length,
-                key.as_ptr(),
-                key.len(),
-                null_mut(),
+    /// Queues a record. `furthest` is the cursor of an earlier sink's last record there, if that is still ahead.
+    pub fn send(
+        &self,
+        (partition, furthest): (u32, Option<&str>),
+        key: &str,
+        value: &[u8],
+    ) -> Result<(), Error> {
+        let Client { functions, handle, topic } = self.client;
+        let (header, furthest) = furthest.map_or((END, ""), |it| (HEADER, it));
+        // SAFETY: the handles are live, each tag is followed by the types that it stands for, and the library copies all before it returns.
+        #[rustfmt::skip]
+        let code = unsafe {
+            (functions.producev)(
+                handle,
+                TOPIC, topic,
+                PARTITION, partition.cast_signed(),
+                FLAGS, COPY,
+                KEY, key.as_ptr(), key.len(),
+                VALUE, value.as_ptr(), value.len(),
+                header, FURTHEST.as_ptr(), furthest.as_ptr(), furthest.len().cast_signed(),
+                END,
             )
         };
-        self.client.check_call(status != 0)
+        self.client.check(code)
     }
 
     /// Waits until the brokers have confirmed all that was queued, or have refused some of it.

@@ -27,9 +27,6 @@ pub struct Header {
     /// As many as the topic had at first. With more, a repeat or a retraction would miss its event.
     pub partitions: u32,
     pub cursor: Option<String>,
-    /// The cluster's stamp when this folder began with the oldest event. It has never had an event that was lost before.
-    #[serde(default)]
-    pub first_stamp: u32,
     #[serde(default, skip_serializing_if = "EarlierRecords::is_empty")]
     pub earlier: EarlierRecords,
 }

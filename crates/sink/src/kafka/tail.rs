@@ -3,10 +3,12 @@
 #![allow(unsafe_code, reason = "it calls a C library")]
 
 use std::ffi::c_int;
+use std::ptr::{null, null_mut};
 
 use crank_client::Event;
 
-use super::library::{ANSWER_LIMIT_MS, Client, FORBIDDEN, Role, Settings, TIMED_OUT};
+use super::earlier::furthest;
+use super::library::{ANSWER_LIMIT_MS, Client, FORBIDDEN, FURTHEST, Role, Settings, TIMED_OUT};
 use crate::Error;
 
 /// `RD_KAFKA_OFFSET_TAIL(1)`, and `RD_KAFKA_RESP_ERR__PARTITION_EOF`.
@@ -18,7 +20,7 @@ const SETTINGS: [(&str, &str); 3] = [
     ("fetch.wait.max.ms", "10"),
 ];
 
-/// The cursor of each partition's last record, if that is an event. There are none for a sink that may only write.
+/// How far each partition has come, if its last record is an event. There are none for a sink that may only write.
 pub fn last_cursors(
     settings: &Settings,
     topic: &str,
@@ -61,8 +63,25 @@ fn next_cursor(
         let value =
             has_value.then(|| std::slice::from_raw_parts(message.value, message.value_bytes));
         let event = value.and_then(|it| serde_json::from_slice::<Event>(it).ok());
+        let (mut headers, mut ahead, mut bytes) = (null_mut(), null(), 0);
+        let is_repeat = has_value
+            && (functions.message_headers)(found, &raw mut headers) == 0
+            && (functions.header_get_last)(
+                headers,
+                FURTHEST.as_ptr(),
+                &raw mut ahead,
+                &raw mut bytes,
+            ) == 0
+            && !ahead.is_null();
+        let ahead = is_repeat.then(|| {
+            String::from_utf8_lossy(std::slice::from_raw_parts(ahead, bytes)).into_owned()
+        });
         let error = message.error;
         (functions.message_destroy)(found);
-        if error == 0 { Ok(event.map(|it| it.cursor)) } else { Err(error) }
+        if error == 0 {
+            Ok(furthest(event.map(|it| it.cursor).into_iter().chain(ahead)))
+        } else {
+            Err(error)
+        }
     }
 }

@@ -322,23 +322,44 @@ impl Source for Named {
     }
 }
 
+/// Lets a sink catch up, and gives its feed's name once its folder is lost.
+fn lose_folder(cluster: &Cluster, brokers: &Brokers) -> String {
+    catch_up(to_kafka(cluster, brokers));
+    let folder = cluster.folder().join("trades-sink");
+    let lost: serde_json::Value =
+        fs::read_to_string(folder.join("cursor")).unwrap().parse().unwrap();
+    fs::remove_dir_all(&folder).unwrap();
+    lost["feed"].as_str().unwrap().into()
+}
+
+fn only_begin(cluster: &Cluster, brokers: &Brokers, feed: &str) {
+    let url = format!("kafka://{}/trades", brokers.addresses);
+    let folder = cluster.folder().join("trades-sink");
+    let mut kafka = OnlyBegins(Kafka::new(&url, None, &folder).unwrap());
+    let ended = cluster.with_client(async |client| {
+        let source = Named(client.clone(), feed.into());
+        crank_sink::copy(&source, Span { after: None, follows: false }, &mut kafka, |_| {}).await
+    });
+    assert_eq!(ended.err().unwrap().to_string(), "killed");
+}
+
 #[test]
-fn kafka_gets_the_retractions_of_a_recovery_that_comes_before_a_new_folder_has_caught_up() {
+fn kafka_gets_a_recoverys_retractions_though_the_folder_is_lost_again_among_the_repeats() {
     let brokers = Brokers::start();
     let Loss { mut cluster, .. } = Loss::seen_by(|cluster| {
-        catch_up(to_kafka(cluster, &brokers));
-        let folder = cluster.folder().join("trades-sink");
-        let lost: serde_json::Value =
-            fs::read_to_string(folder.join("cursor")).unwrap().parse().unwrap();
-        fs::remove_dir_all(&folder).unwrap();
-        let url = format!("kafka://{}/trades", brokers.addresses);
-        let mut kafka = OnlyBegins(Kafka::new(&url, None, &folder).unwrap());
-        let ended = cluster.with_client(async |client| {
-            let source = Named(client.clone(), lost["feed"].as_str().unwrap().into());
-            crank_sink::copy(&source, Span { after: None, follows: false }, &mut kafka, |_| {})
-                .await
-        });
-        assert_eq!(ended.err().unwrap().to_string(), "killed");
+        let feed = lose_folder(cluster, &brokers);
+        only_begin(cluster, &brokers, &feed);
+        // As if every emitter had had an early event, and the new sink had just saved those as its first batch.
+        let (folder, events) = (cluster.folder().join("trades-sink"), whole_feed(cluster));
+        let mut spool = fs::read_to_string(folder.join("cursor")).unwrap();
+        for event in &events {
+            let mut early = events[0].clone();
+            early["id"] = event["id"].clone();
+            spool += &(early.to_string() + "\n");
+        }
+        fs::write(folder.join("cursor"), spool).unwrap();
+        only_begin(cluster, &brokers, &feed);
+        fs::remove_dir_all(folder).unwrap();
     });
     recover(&mut cluster, &[]);
     catch_up(to_kafka(&cluster, &brokers));
@@ -347,7 +368,19 @@ fn kafka_gets_the_retractions_of_a_recovery_that_comes_before_a_new_folder_has_c
     assert_eq!(stand, [1, 2]);
 }
 
-/// A sink whose cursor is put back gets the retraction anew, as does one that is killed while it repeats that time.
+#[test]
+fn kafka_gets_the_retractions_of_a_recovery_that_comes_before_a_new_folder_has_caught_up() {
+    let brokers = Brokers::start();
+    let Loss { mut cluster, .. } =
+        Loss::seen_by(|cluster| only_begin(cluster, &brokers, &lose_folder(cluster, &brokers)));
+    recover(&mut cluster, &[]);
+    catch_up(to_kafka(&cluster, &brokers));
+    let mut stand = Vec::from_iter(brokers.partitions().0.iter().flat_map(|it| booked(it)));
+    stand.sort_unstable();
+    assert_eq!(stand, [1, 2]);
+}
+
+/// A sink whose folder is put back gets the retraction anew, as does one that is killed while it repeats that time.
 #[test]
 fn a_repeated_history_takes_nothing_back_from_kafka() {
     let (running, later) = (Brokers::start(), Brokers::start());
@@ -358,14 +391,14 @@ fn a_repeated_history_takes_nothing_back_from_kafka() {
     };
     let Loss { mut cluster, .. } = Loss::seen_by(|cluster| {
         catch_up(to_kafka(cluster, &running));
-        old = whole_feed(cluster).pop().unwrap()["cursor"].take();
+        old = header(cluster);
+        old["cursor"] = whole_feed(cluster).pop().unwrap()["cursor"].take();
     });
     recover(&mut cluster, &[]);
     for brokers in [running, later] {
         catch_up(to_kafka(&cluster, &brokers));
-        let (before, mut header) = (brokers.partitions().0, header(&cluster));
-        header["cursor"] = old.clone();
-        fs::write(file(&cluster), header.to_string()).unwrap();
+        let before = brokers.partitions().0;
+        fs::write(file(&cluster), old.to_string()).unwrap();
         catch_up(to_kafka(&cluster, &brokers));
         assert_eq!(brokers.partitions().0, before);
         fs::remove_file(file(&cluster)).unwrap();
