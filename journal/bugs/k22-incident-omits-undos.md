@@ -10,3 +10,5 @@ K22. Beyond 4,096 undos, or 1 MiB of them in one reply, undos were dropped. The 
 
 **What remains.** What follows is [no proof](../second-reading-of-the-tests.md#known-issues-that-became-assumptions) that it must. The dropped undos themselves are not listed. A request may make any number of changes and still succeed (N218), and until it ends nobody knows whether their undos are needed.
 To list them all, kernels would have to keep them all, but their memory is bounded (D88). So some must be dropped, and only the history has them. Nor can a request fail as it passes the limit, since one that would have succeeded must not.
+
+`an_incident_lists_the_undos_beyond_the_limit` is expected to fail.

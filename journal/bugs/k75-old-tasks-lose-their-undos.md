@@ -7,3 +7,5 @@ A kernel whose checkpoint is over 1 GiB is refused, which the manual now says.
 
 **Why no fix exists.** Format 5 had the caller write the undo, and [that refunded what was never paid](../undo.md). To send those undos would bring that back, and take a rebuilt callee's change back twice.
 An old task's record does not say which of its steps an undo was for, so no conversion can tell the right ones from the wrong. Two tasks can have the same record, where one's change was made and the other's was declined. Whatever is sent for both is wrong for one, so only `stalled` is a true answer for both.
+
+`a_task_of_format_5_sends_its_undos_after_the_upgrades` is expected to fail.

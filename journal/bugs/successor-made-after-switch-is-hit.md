@@ -15,4 +15,4 @@
 - A handler whose actor was destroyed is stored just like one that waits for the first actor of its name, such as a deal that waits for its verdict. The second must go on, since an upgrade fails no request (D143). So the first does too. Only the manifest of a type with an escrow says whether it has a constructor.
 - Old undos may lie on any kernel for any time, and memory is bounded (D88). So only the first 262,144 new actors of a kernel are noted.
 
-To rule both out, let the tasks from before the switch end before a name is used again.
+To rule both out, let the tasks from before the switch end before a name is used again. `an_old_handler_whose_actor_was_destroyed_before_the_upgrade_reaches_no_successor` is expected to fail.

@@ -5,4 +5,5 @@
 - **The cause.** A kernel enters its joint step 1 ms after it takes up the placement. From then on it needs a majority of each site, also to go back.
 - **What stands in the way.** The old voters cannot know that the new ones lack that entry. If those have it, they may have gone on alone.
 - **The way out.** `crank recover --dead` with the dead nodes lost nothing in 6 runs of 6. The manual and `crank status` now say so.
-- **No fix was tried,** and it has no test yet. To enter the joint step only once most standbys have confirmed an entry would cover a site that died just before, but not one that dies within the step.
+- **The test** `a_switch_can_be_taken_back_though_most_of_the_new_site_dies_as_it_begins` is expected to fail.
+- **No fix was tried.** To enter the joint step only once most standbys have confirmed an entry would cover a site that died just before, but not one that dies within the step.

@@ -4,4 +4,4 @@
 
 - **The cause.** A write begins a round, in which waiters look oldest first. One that comes during a round puts those who have looked behind those who have not.
 - **What stands in the way.** To begin again at each write would starve the younger ones beside steady writes.
-- **The test.** None.
+- **The test** `waiters_pass_oldest_first_though_a_write_comes_while_they_look` is expected to fail.

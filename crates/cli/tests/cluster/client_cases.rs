@@ -26,6 +26,8 @@ enum Node {
     IsOfAnotherClusterBehindAProxy,
     FindsTheTokenExpiredBehindAProxy,
     IsSlowAndOfAnotherCluster,
+    /// It answers only after any client has stopped waiting for it.
+    IsVerySlowAndOfAnotherCluster,
     /// It opens each stream of a feed, and then ends it with 503. After very many, it says that the cursor has expired.
     HasAStuckFeed,
     /// It stops under four quiet streams, each before its first heartbeat. Then it says that the cursor has expired.
@@ -108,6 +110,10 @@ impl Node {
         let mut cluster = "a";
         if self == Self::IsSlowAndOfAnotherCluster {
             thread::sleep(Duration::from_millis(600));
+            cluster = "b";
+        }
+        if self == Self::IsVerySlowAndOfAnotherCluster {
+            thread::sleep(Duration::from_hours(1));
             cluster = "b";
         }
         let is_feed = head.starts_with("get /v1/feeds/");
@@ -200,4 +206,14 @@ fn the_command_line_reports_what_may_have_happened() {
         };
         complaint_of(Command::new(env!("CARGO_BIN_EXE_crank")).args(words).args(["--url", urls]))
     });
+}
+
+/// See `journal/bugs/k5-call-lands-in-quicker-cluster.md`.
+#[test]
+#[should_panic(expected = "it has called the quicker cluster")]
+fn a_client_that_lists_two_clusters_calls_neither_however_slow_one_is() {
+    let urls = [Node::IsVerySlowAndOfAnotherCluster, Node::IsBusy].map(Node::serve).join(",");
+    let mut call = Command::new(env!("CARGO_BIN_EXE_crank"));
+    let told = complaint_of(call.args(["call", "t/i", "m", "--url", &urls]));
+    assert!(!told.contains("token_expired"), "it has called the quicker cluster");
 }

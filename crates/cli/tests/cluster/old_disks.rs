@@ -131,3 +131,16 @@ fn a_lone_replica_whose_log_ends_before_its_checkpoint_does_not_serve() {
     assert!(crate::stage::is_open(&cluster, &firm));
     open_firm_on(&cluster, 0);
 }
+
+/// Nothing is left that knows of the batch.
+#[test]
+#[should_panic(expected = "a confirmed firm is gone")]
+fn a_kernel_whose_only_disk_is_an_old_copy_does_not_serve_without_what_it_confirmed() {
+    let mut cluster = setup(1, 1).shape(1, 1, 1).start().unwrap();
+    back_up(&mut cluster, &[1]);
+    let firm = open_firm_on(&cluster, 0);
+    cluster.kill(&[1]).unwrap();
+    put_back(&mut cluster, &[1]);
+    cluster.wait_until_serving().unwrap();
+    assert!(crate::stage::is_open(&cluster, &firm), "a confirmed firm is gone");
+}

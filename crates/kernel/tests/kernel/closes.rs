@@ -130,6 +130,18 @@ fn a_cut_shows_the_commit_of_a_whole_transaction_while_that_is_on_its_way() {
     assert_eq!(CutEnd::commits(&cluster.counted_cut(2).0).count(), 0);
 }
 
+/// The tables of such a close have the commit, and its history ends before that arrives.
+#[test]
+#[should_panic(expected = "the history lacks a commit")]
+fn a_cut_at_which_the_day_can_close_has_every_commit_in_its_history() {
+    let (mut cluster, [a, b, _]) = Cluster::of_ledgers(Calm, 0);
+    let ticket = cluster.start(&format!("ledger/{a}"), "credit", &([&b], 1));
+    cluster.wait(ticket).bytes();
+    cluster.submit_to(1, Input::Command(Command::Cut { number: 1 }));
+    let (ends, _) = cluster.counted_cut(1);
+    assert!(!is_quiet(&ends) || CutEnd::commits(&ends).count() == 0, "the history lacks a commit");
+}
+
 #[test]
 #[should_panic(expected = "the close cannot tell")]
 fn a_timer_that_owes_an_amount_to_a_field_keeps_the_day_open() {

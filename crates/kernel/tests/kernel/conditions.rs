@@ -166,3 +166,18 @@ fn an_actor_takes_only_so_many_waiters_and_each_looks_once_for_many_writes() {
     assert_eq!(cluster.wakes("raise", &()), WAITERS);
     assert!(tickets.iter().all(|it| cluster.fate(*it).result::<Option<u32>>() == Some(51)));
 }
+
+/// See `journal/bugs/waiters-look-in-rounds.md`.
+#[test]
+#[should_panic(expected = "a younger waiter has passed")]
+fn waiters_pass_oldest_first_though_a_write_comes_while_they_look() {
+    let mut cluster = Cluster::new(1, &["bank"], Calm, 0);
+    let wait = |_| cluster.begin_to_wait("gate/g", "pass", &("level", 2, LONG_MS));
+    let waiters = Vec::from_iter((0..500).map(wait));
+    cluster.fuel = Some(100_000);
+    cluster.call("gate/g", "raise", &()).bytes();
+    cluster.step();
+    cluster.start("gate/g", "raise", &());
+    cluster.run_until(|it| waiters.iter().any(|&waiter| !it.fate(waiter).is_open()));
+    assert!(!cluster.fate(waiters[0]).is_open(), "a younger waiter has passed");
+}

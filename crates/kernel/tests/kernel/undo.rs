@@ -274,6 +274,16 @@ fn an_incident_says_that_the_undos_which_it_lists_are_not_all() {
     assert_eq!((incident.failed_undos.len(), cluster.count(&b)), (4096, 1));
 }
 
+/// See `journal/bugs/k22-incident-omits-undos.md`.
+#[test]
+#[should_panic(expected = "an undo is not listed")]
+fn an_incident_lists_the_undos_beyond_the_limit() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    cluster.perform(&a, &[LargeUndos(4096, 0), book(&b), Refuse]).stall();
+    let [incident] = cluster.all_incidents().try_into().unwrap();
+    assert_eq!(incident.undos.len(), 4097, "an undo is not listed");
+}
+
 #[test]
 fn the_undos_of_callees_leave_room_for_a_handlers_own() {
     let (mut cluster, [a, b, _]) = stage(Calm, 0);

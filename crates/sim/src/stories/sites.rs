@@ -251,6 +251,19 @@ fn a_switch_ends_though_a_standby_dies_at_any_moment_of_it() {
     }
 }
 
+/// See `journal/bugs/switch-cannot-be-taken-back.md`.
+#[test]
+#[should_panic(expected = "the old site does not serve")]
+fn a_switch_can_be_taken_back_though_most_of_the_new_site_dies_as_it_begins() {
+    let mut stage = Stage::with_standbys(&tidewater(), None, 0);
+    STANDBYS[..2].iter().for_each(|&node| stage.world.stop(node, Death::PowerLoss));
+    stage.seat(STANDBYS, VOTERS, None);
+    stage.wait(ms(5_000));
+    stage.seat(VOTERS, STANDBYS, None);
+    stage.wait(ms(30_000));
+    assert_eq!(stage.open_firm(NodeId(1), "a"), "firm/a open: done", "the old site does not serve");
+}
+
 #[test]
 fn a_standby_that_is_still_catching_up_is_not_waited_for() {
     let mut stage = Stage::with_standbys_among(8, &tidewater(), Some(0), 0);

@@ -9,7 +9,7 @@ use serde_json::{Value, json};
 
 use super::{NEW, PATIENT, new_setup, passes, upgrade};
 use crate::events::perform;
-use crate::stage::crank;
+use crate::stage::{body, crank, post};
 
 fn setup(program: PathBuf) -> Setup {
     Setup::new(program).inside(env!("CARGO_TARGET_TMPDIR")).shape(1, 2, 1)
@@ -32,6 +32,17 @@ pub(super) fn upgrade_to(format: u8, older: &Cluster) -> Cluster {
         passes(command.args(PATIENT).args([older.folder(), folder]));
     };
     setup(new.clone()).start_after(convert).unwrap()
+}
+
+/// Stops a cluster of an earlier format, and starts what all the upgrades make of it.
+pub(super) fn upgrade_from(format: u8, mut old: Cluster) -> Cluster {
+    old.close().unwrap();
+    for next in format + 1..=7 {
+        old = upgrade_to(next, &old);
+        old.close().unwrap();
+    }
+    let prepare = |folder: &Path| _ = passes(&mut upgrade(&old, old.folder(), folder));
+    new_setup(1, 2).start_after(prepare).unwrap()
 }
 
 /// As in an installed release, each program finds its own predecessor beside it. Gives the latest.
@@ -91,4 +102,44 @@ fn a_close_of_format_6_is_checked_by_its_own_program() {
     let mut check = Command::new(NEW);
     older.enclose(&mut check).args(["snapshot", "--check", "--json", "--old"]);
     assert_eq!(passes(check.arg(install_old_programs(&programs)).arg(close))["ok"], true);
+}
+
+/// See `journal/bugs/k75-old-tasks-lose-their-undos.md`.
+#[test]
+#[should_panic(expected = "its undo was not sent")]
+fn a_task_of_format_5_sends_its_undos_after_the_upgrades() {
+    let mut oldest = format_5().app(release(5).app("probe")).start().unwrap();
+    crank(&oldest, &["vat", "pause", "puppet/gate"]);
+    let script =
+        json!([{"Add": 30}, {"Undo": ["p", [{"Add": -30}]]}, {"Call": ["gate", []]}, "Refuse"]);
+    let failing = perform("p", script).key("k");
+    oldest.send(&failing.clone().until_saved()).unwrap();
+    let count = |it: &Cluster| it.result::<Value>(&perform("p", json!(["Count"]))).ok();
+    oldest.wait_for("the booking", |it| count(it).filter(|it| *it == json!(["30"]))).unwrap();
+    let new = upgrade_from(5, oldest);
+    crank(&new, &["vat", "resume", "puppet/gate"]);
+    new.send(&failing).unwrap_err();
+    assert_eq!(count(&new).unwrap(), json!(["0"]), "its undo was not sent");
+}
+
+/// See `journal/bugs/text-key-runs-again-after-a-gap.md`.
+#[test]
+#[should_panic(expected = "the key has run again")]
+fn a_text_key_that_format_5_has_forgotten_never_runs_again() {
+    let oldest = format_5().app(release(5).app("probe")).flags(["--key-window-ms", "4000"]);
+    let mut oldest = oldest.start().unwrap();
+    let add = |it: &Cluster| {
+        post(it, 1, "puppet/p/perform", &[("idempotency-key", "k")], r#"[{"Add": 1}]"#)
+    };
+    let first = body(&add(&oldest), 200);
+    let request = format!("/v1/requests/{}", first["request"].as_str().unwrap());
+    let is_forgotten = |it: &Cluster| {
+        // Keys age only while their kernel is in use.
+        post(it, 1, "puppet/p/perform", &[], "[]");
+        (it.get(1, &request).ok()?.status == 404).then_some(())
+    };
+    oldest.wait_for("the key to be forgotten", is_forgotten).unwrap();
+    let mut new = upgrade_from(5, oldest);
+    let repeat = new.wait_for("the index", |new| Some(add(new)).filter(|it| it.status != 503));
+    assert_ne!(repeat.unwrap().status, 200, "the key has run again");
 }

@@ -7,7 +7,7 @@ use crank_forge::OldRelease;
 use crank_harness::Cluster;
 use serde_json::{Value, json};
 
-use super::older::{format_5, upgrade_to};
+use super::older::{format_5, upgrade_from, upgrade_to};
 use super::{new_setup, passes, upgrade};
 use crate::events::perform;
 use crate::stage::{crank, post};
@@ -67,4 +67,25 @@ fn an_old_undo_reaches_its_own_actor_and_no_successor() {
         assert_eq!(new.wait_for("the request to end", end).unwrap(), status, "{id}");
         assert_eq!(count(&new, id), counted, "{id}");
     }
+}
+
+/// See `journal/bugs/successor-made-after-switch-is-hit.md`.
+#[test]
+#[should_panic(expected = "the successor was debited")]
+fn an_old_handler_whose_actor_was_destroyed_before_the_upgrade_reaches_no_successor() {
+    let mut oldest = format_5().start().unwrap();
+    oldest.close().unwrap();
+    let mut old = upgrade_to(6, &oldest);
+    crank(&old, &["deploy", OldRelease::of_format(6).unwrap().app("probe").to_str().unwrap()]);
+    crank(&old, &["vat", "pause", "puppet/gate"]);
+    let debit = perform("p", json!([{"Add": 7}, {"Call": ["gate", []]}, {"Add": -7}])).key("k");
+    old.send(&debit.clone().until_saved()).unwrap();
+    old.wait_for("the credit", |old| (count(old, "p") == "7").then_some(())).unwrap();
+    play(&old, "p", r#"[["Destroy"]]"#);
+
+    let new = upgrade_from(6, old);
+    play(&new, "p", r#"[[{"Add": 500}]]"#);
+    crank(&new, &["vat", "resume", "puppet/gate"]);
+    _ = new.send(&debit);
+    assert_eq!(count(&new, "p"), "500", "the successor was debited");
 }
