@@ -128,18 +128,21 @@ fn a_task_of_format_5_sends_its_undos_after_the_upgrades() {
 fn a_text_key_that_format_5_has_forgotten_never_runs_again() {
     let oldest = format_5().app(release(5).app("probe")).flags(["--key-window-ms", "4000"]);
     let mut oldest = oldest.start().unwrap();
-    let add = |it: &Cluster| {
-        post(it, 1, "puppet/p/perform", &[("idempotency-key", "k")], r#"[{"Add": 1}]"#)
+    let add = |it: &Cluster, key: &str| {
+        post(it, 1, "puppet/p/perform", &[("idempotency-key", key)], r#"[{"Add": 1}]"#)
     };
-    let first = body(&add(&oldest), 200);
-    let request = format!("/v1/requests/{}", first["request"].as_str().unwrap());
-    let is_forgotten = |it: &Cluster| {
-        // Keys age only while their kernel is in use.
-        post(it, 1, "puppet/p/perform", &[], "[]");
-        (it.get(1, &request).ok()?.status == 404).then_some(())
-    };
-    oldest.wait_for("the key to be forgotten", is_forgotten).unwrap();
+    // A kernel keeps an expired key for a while, and the upgrade would find it there.
+    for key in ["k", "later", "still-later", "last"] {
+        let answer = body(&add(&oldest, key), 200);
+        let request = format!("/v1/requests/{}", answer["request"].as_str().unwrap());
+        let is_forgotten = |it: &Cluster| {
+            // Keys age only while their kernel is in use.
+            post(it, 1, "puppet/p/perform", &[], "[]");
+            (it.get(1, &request).ok()?.status == 404).then_some(())
+        };
+        oldest.wait_for("the key to be forgotten", is_forgotten).unwrap();
+    }
     let mut new = upgrade_from(5, oldest);
-    let repeat = new.wait_for("the index", |new| Some(add(new)).filter(|it| it.status != 503));
+    let repeat = new.wait_for("the index", |new| Some(add(new, "k")).filter(|it| it.status != 503));
     assert_ne!(repeat.unwrap().status, 200, "the key has run again");
 }
