@@ -2,6 +2,7 @@
 
 pub mod actor_list;
 pub mod branch_books;
+pub mod causes;
 pub mod cut;
 pub mod holdings;
 pub mod in_flight;
@@ -41,11 +42,6 @@ pub struct ActorState {
 }
 
 impl Kernel {
-    /// For each task here, the request that has caused it, wherever that was admitted, and its actor and method.
-    pub fn causes_of_tasks(&self) -> Result<Vec<crate::CausedTask>, Fault> {
-        self.state.causes_of_tasks()
-    }
-
     /// An actor's vat and that vat's kernel, if an installed module has its type.
     pub fn locate(&self, actor: &ActorId) -> Option<(VatId, KernelId)> {
         let is_name = actor.actor_type.len().max(actor.id.len()) <= NAME_BYTES_MAX;

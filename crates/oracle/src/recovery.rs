@@ -1,9 +1,9 @@
 //! Recovers the history of a story, and compares the result with that history.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crank_kernel::{
-    Batch, BatchIndex, Incident, Input, Kernel, KernelId, Notice, Outcome, RecoveryInput, RequestId,
+    Batch, BatchIndex, Incident, Input, Kernel, KernelId, Notice, Outcome, RecoveryInput, RequestId, StepEnd,
 };
 use crank_redo::{Error, Progress, Recovered, Report, Surviving, Survivors};
 use fastrand::Rng;
@@ -19,7 +19,7 @@ pub enum Loss {
     Nothing,
     /// The same twice in a row, so that the second cut may lie before the first recovery.
     NothingTwice,
-    /// One kernel loses its last batches. Every answer that survives must stand or be listed, and nothing may be left open.
+    /// One kernel loses its last batches. Every answer that survives must stand or be listed. So must every request that survives and has had a handler run there.
     Batches,
 }
 
@@ -52,7 +52,9 @@ pub fn recover(
     let (mut logs, mut random) = (Logs::of(app, story, is_traced)?, Rng::with_seed(seed));
     let mut times = loss.recoveries();
     loop {
+        let whole = logs.tails.clone();
         logs.suffer(loss, &mut random);
+        let run_in_loss = logs.run_in_loss(&whole)?;
         let (first, before, progress) = (
             logs.replay(false, false)?,
             Vec::from_iter(logs.tails.iter().map(Vec::len)),
@@ -61,6 +63,7 @@ pub fn recover(
         let report = logs.recover(&progress)?;
         let now = logs.replay(story.has(crate::Feature::Restores), is_traced)?;
         first.check_answers(&now, &report)?;
+        check_are_named(&run_in_loss, &report)?;
         if loss != Loss::Batches {
             check_is_empty(&report, progress.passes())?;
             first.check_state(&now, story)?;
@@ -108,7 +111,7 @@ fn violation(rule: &'static str, detail: String) -> Violation {
 
 fn check_is_empty(report: &Report, passes: usize) -> Result<(), Violation> {
     let Report { changed, differing, in_doubt, tasks_in_doubt, lost, commands, .. } = report;
-    let doubts = in_doubt.len() + tasks_in_doubt.len();
+    let doubts = in_doubt.len() + tasks_in_doubt.len() + report.not_compared.len();
     match changed.len() + differing.len() + doubts + lost.len() + commands.len() {
         // Changes of an amount run side by side, until a pass has shown that its funds are short.
         0 if passes <= 2 => Ok(()),
@@ -121,6 +124,14 @@ fn check_is_empty(report: &Report, passes: usize) -> Result<(), Violation> {
             format!("{report:?}"),
         )),
     }
+}
+
+fn check_are_named(requests: &BTreeSet<u32>, report: &Report) -> Result<(), Violation> {
+    let named = report.named();
+    requests.iter().find(|it| !named.contains(it)).map_or(Ok(()), |it| {
+        let detail = format!("{it:08x} is not in {report:?}");
+        Err(violation("a recovery is silent about a request that ran in lost batches", detail))
+    })
 }
 
 fn check_no_corrections(redo: &[Surviving]) -> Result<(), Violation> {
@@ -157,6 +168,40 @@ impl<'a> Logs<'a> {
             }
             _ => self.kept[kernel] = batch,
         }
+    }
+
+    /// The requests that were admitted in batches that survive, and whose handlers have had effects in lost ones, by the starts
+    /// of their digests. It takes the tails as they were before the loss.
+    fn run_in_loss(&self, whole: &[Vec<Surviving>]) -> Result<BTreeSet<u32>, Violation> {
+        let (mut admitted, mut effects, mut dropped) = (BTreeSet::new(), Vec::new(), BTreeSet::new());
+        if self.loser.is_none() {
+            return Ok(admitted);
+        }
+        let kernels = populate(self.app, self.story.kernels, &self.story.population);
+        for ((mut kernel, whole), tail) in kernels.into_iter().zip(whole).zip(&self.tails) {
+            kernel.handler_log();
+            for (nth, Surviving { batch, .. }) in whole.iter().enumerate() {
+                let outputs = Batch::decode(batch).and_then(|batch| kernel.run(&batch));
+                let outputs = outputs
+                    .map_err(|fault| violation("a kernel has faulted", fault.to_string()))?;
+                let log = kernel.handler_log().take();
+                let steps = log.steps.iter();
+                let steps = steps.filter(|it| matches!(it.turn.ending, StepEnd::LeavesNothing(_)));
+                dropped.extend(steps.filter_map(|it| it.transaction));
+                if nth >= tail.len() {
+                    effects.extend(log.effects);
+                    continue;
+                }
+                for notice in outputs.notices {
+                    if let Notice::Saved(_, id) = notice {
+                        admitted.insert(id.key.start());
+                    }
+                }
+            }
+        }
+        let effects = effects.iter().filter(|it| !it.is_leg && !dropped.contains(&it.owner));
+        let requests = effects.map(|it| it.request.digest_start());
+        Ok(requests.filter(|it| admitted.contains(it)).collect())
     }
 
     /// Puts the recovered batches in the place of its own.

@@ -7,6 +7,8 @@
 //! - An escrow has refused it in a lost batch. It is tried with each debit refused that was made there, and stands only if all
 //!   that survives of it then comes out the same.
 //!
+//! Before all that, a lost callee that has not failed again is given its first failure, since its caller has acted on that.
+//!
 //! Each request has few tries, and none comes back once it is struck. So the passes end.
 
 use std::collections::VecDeque;
@@ -35,6 +37,8 @@ pub struct Amendments {
     tries: FxHashMap<u64, VecDeque<Option<Debit>>>,
     /// The requests whose lost steps run as soon as they can, since they have slept before they left a trace.
     sleepers: FxHashSet<RequestTag>,
+    /// The steps whose lost callees are given their first failures, and do not run.
+    failures: FxHashSet<u64>,
     /// For so many further passes, a request spends no try while an earlier one that is wrong may have spoiled it.
     patience: usize,
 }
@@ -50,6 +54,10 @@ impl Amendments {
 
     pub fn sleepers(&self) -> &FxHashSet<RequestTag> {
         &self.sleepers
+    }
+
+    pub fn must_hear_failure(&self, step: u64) -> bool {
+        self.failures.contains(&step)
     }
 
     pub fn refusals(&self) -> Vec<Debit> {
@@ -70,9 +78,14 @@ impl Amendments {
         let wrong: Vec<_> = script.steps().filter(is_open).filter(is_wrong).collect();
         let mut next = Self { patience: self.patience.saturating_sub(1), ..self.clone() };
         next.sleepers.extend(pass.sleepers());
+        let missing = Vec::from_iter(pass.missing_failures().filter(|it| !self.failures.contains(it)));
         if next.sleepers.len() > self.sleepers.len()
-            && !(wrong.is_empty() && differences.is_empty())
+            && !(wrong.is_empty() && differences.is_empty() && missing.is_empty())
         {
+            return Some(next);
+        }
+        if !missing.is_empty() {
+            next.failures.extend(missing);
             return Some(next);
         }
 

@@ -32,12 +32,16 @@ pub struct Comparison<'a> {
     shared: FxHashSet<RequestTag>,
     /// The names of the first run's incidents.
     incidents: FxHashSet<u64>,
+    /// Whether any kernel may have lost batches.
+    has_losses: bool,
 }
 
 /// By the tag of a request or, if it shares that, by the name of its first step.
 pub struct Differences {
     all: FxHashMap<u64, (RequestTag, Difference)>,
     shared: FxHashSet<RequestTag>,
+    /// After a loss, the requests with more runs than survive of them.
+    pub not_compared: Vec<RequestTag>,
 }
 
 impl<'a> Comparison<'a> {
@@ -48,7 +52,8 @@ impl<'a> Comparison<'a> {
         let shared = tags.windows(2).filter(|it| it[0] == it[1]).map(|it| it[0]).collect();
         let logs = || cut.all_beyond().map(|ran| &ran.log);
         let incidents = logs().flat_map(|log| &log.incidents).map(|it| it.1).collect();
-        let mut comparison = Self { script, first: ByKey::default(), shared, incidents };
+        let has_losses = cut.runs().iter().any(|it| cut.may_have_lost(it.id));
+        let mut comparison = Self { script, first: ByKey::default(), shared, incidents, has_losses };
         // The parts of a transaction that has dropped its changes are committed too.
         let dropped = logs().flat_map(|log| &log.steps);
         let dropped = dropped.filter(|it| matches!(it.turn.ending, StepEnd::LeavesNothing(_)));
@@ -74,7 +79,11 @@ impl<'a> Comparison<'a> {
             let (_, known) = all.entry(request.to_u64()).or_insert((request, Difference::Incident));
             *known = Difference::Incident.max(*known);
         }
-        Differences { all, shared: self.shared.clone() }
+        let requests = if self.has_losses { now.all() } else { &[] };
+        let requests = requests.par_chunk_by(|one, other| one.0 == other.0);
+        let not_compared = requests.filter(|it| has_further_runs(self.first.of(it[0].0), it));
+        let not_compared = not_compared.map(|it| it[0].1.request).collect();
+        Differences { all, shared: self.shared.clone(), not_compared }
     }
 
     pub fn into_first(self) -> ByKey<Effect> {
@@ -141,9 +150,7 @@ fn difference(
 ) -> Option<Difference> {
     let is_placed_alike = is_among(first, now, |it| it.digest.places);
     let of_actor = |first: &[(u64, Effect)]| {
-        let actor = first[0].1.actor;
-        let now = &now[now.partition_point(|it| it.1.actor < actor)..];
-        let now = &now[..now.partition_point(|it| it.1.actor == actor)];
+        let now = at_actor(now, first[0].1.actor);
         // A change of amounts may wait in one run and not in the other, which splits a handler's work otherwise.
         let agree = |part: fn(&Effect) -> u64| {
             is_among(first, now, part) || sum(first, part) == sum(now, part)
@@ -162,6 +169,18 @@ fn difference(
         }
     };
     first.chunk_by(|one, other| one.1.actor == other.1.actor).filter_map(of_actor).max()
+}
+
+/// Whether any actor has run more of one request's handlers than survive. A party to a transfer runs none.
+fn has_further_runs(first: &[(u64, Effect)], now: &[(u64, Effect)]) -> bool {
+    let runs = |all: &[(u64, Effect)]| all.iter().filter(|it| !it.1.is_leg).count();
+    let mut by_actor = now.chunk_by(|one, other| one.1.actor == other.1.actor);
+    by_actor.any(|now| runs(now) > runs(at_actor(first, now[0].1.actor)))
+}
+
+fn at_actor(effects: &[(u64, Effect)], actor: u64) -> &[(u64, Effect)] {
+    let rest = &effects[effects.partition_point(|it| it.1.actor < actor)..];
+    &rest[..rest.partition_point(|it| it.1.actor == actor)]
 }
 
 /// Whether a run that first stored nothing now stores something. It is known by its dealings.

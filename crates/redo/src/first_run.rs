@@ -32,6 +32,8 @@ pub struct FirstRun {
     pub open: Vec<RequestId>,
     /// Its tasks then.
     pub tasks: Vec<CausedTask>,
+    /// The messages that wait in it then, and the timers that lost batches may have reached, each with its receiver's kernel.
+    pub messages: Vec<(KernelId, CausedTask)>,
     /// The modules that it has then, and the numbers that it has given out.
     pub versions: Vec<Version>,
     pub last_numbers: [u64; 2],
@@ -153,6 +155,7 @@ impl FirstRun {
         let (is_whole, open) = (survivors.is_whole(id), kernel.open_requests());
         let Mark { time, hash, .. } = end;
         let (versions, last_numbers) = (kernel.versions(), kernel.last_numbers());
+        let fault = |fault| Error::Fault(id, end.batch, fault);
         let run = Self {
             id,
             floor,
@@ -163,7 +166,8 @@ impl FirstRun {
             hash,
             is_whole,
             open,
-            tasks: kernel.causes_of_tasks().map_err(|it| Error::Fault(id, end.batch, it))?,
+            tasks: kernel.causes_of_tasks().map_err(fault)?,
+            messages: kernel.causes_of_messages(survivors.latest_time()).map_err(fault)?,
             versions,
             last_numbers,
             heard_by_floor: survivors.heard_by_floor(id).to_vec(),

@@ -21,6 +21,7 @@ mod answers;
 mod by_key;
 mod comparison;
 mod cut;
+mod doubts;
 mod events;
 mod finder;
 mod first_run;
@@ -34,7 +35,7 @@ mod stage;
 mod waves;
 
 use bytes::Bytes;
-use crank_kernel::{Batch, BatchIndex, Fault, Hash, Kernel, KernelId, RequestId};
+use crank_kernel::{Batch, BatchIndex, Fault, Hash, Kernel, KernelId, RequestId, Time};
 use rayon::prelude::*;
 
 use self::amendments::Amendments;
@@ -48,7 +49,7 @@ pub use self::progress::Progress;
 pub use self::records::ClientRecord;
 pub use self::releases::Releases;
 pub use self::report::{
-    Changed, Differing, DroppedCommand, KernelEnd, LostRequest, OutsideCall, Report,
+    Changed, Differing, DroppedCommand, KernelEnd, LostRequest, NotCompared, OutsideCall, Report,
 };
 use self::script::Script;
 use self::stage::Stage;
@@ -88,6 +89,11 @@ pub trait Survivors: Sync {
     /// The last packets that it had by its floor from beyond their senders' floors. If the floors are a consistent cut, there are none.
     fn heard_by_floor(&self, _: KernelId) -> &[Heard] {
         &[]
+    }
+
+    /// No lost batch can have had a later time.
+    fn latest_time(&self) -> Time {
+        Time(u64::MAX)
     }
 
     /// What clients have kept. Those whose requests survive are ignored.

@@ -14,6 +14,7 @@ use crate::answers::{is_revoked, is_same};
 use crate::by_key::ByKey;
 use crate::comparison::{Difference, Differences};
 use crate::cut::Cut;
+use crate::doubts::Doubts;
 use crate::finder::Finder;
 use crate::first_run::FirstRun;
 use crate::script::{Retry, Script, Scripted};
@@ -44,8 +45,10 @@ pub struct Report {
     /// The requests that were admitted in batches that survive, and may have been answered in ones that are lost. Each has the
     /// answer that it has now.
     pub in_doubt: Vec<Changed>,
-    /// The tasks that lost batches may have run further, and whose requests had been answered: messages and timers began them.
+    /// The tasks, calls, messages and timers that lost batches may have run, and whose requests are not among those.
     pub tasks_in_doubt: Vec<CausedTask>,
+    /// The other requests with runs whose first does not survive, such as parts of transactions. All that survives agrees with them.
+    pub not_compared: Vec<NotCompared>,
     /// The requests that only lost batches admitted, as far as other kernels saw them.
     pub lost: Vec<LostRequest>,
     /// The calls to the outside that were made beyond the cut, and that the new history does not make.
@@ -99,6 +102,15 @@ pub struct Differing {
     pub seen: Vec<SeenCall>,
     /// In what it differs.
     pub difference: Difference,
+}
+
+/// A request that stands, though nobody knows what some of its handlers first stored or sent.
+#[derive(Debug, Clone)]
+pub struct NotCompared {
+    /// What its messages and timers know it by.
+    pub tag: RequestTag,
+    /// Its id, and its actor, method and key, unless it is from long before the cut.
+    pub request: Option<(RequestId, (ActorId, String, Key))>,
 }
 
 /// A request that no source holds. It has no effect any more.
@@ -187,22 +199,35 @@ impl Report {
         differing.extend(differing_from_before((survivors, cut), others, &mut seen));
         let mut lost = Vec::from_iter(lost.iter().filter_map(|tag| seen.remove(tag)));
         lost.sort_by_key(|it| it.time);
-        let touched = touched(cut, pass);
-        let in_doubt = in_doubt((survivors, cut), script, (pass, &touched));
-        Ok(Self {
+        let doubts = Doubts::new(cut, pass);
+        let in_doubt = in_doubt((survivors, cut), script, (pass, &doubts));
+        let report = Self {
             hash: Hash::default(),
             kernels: kernels.collect(),
             redone: script.requests().count() + script.under_way.len(),
             added: script.added.len(),
             changed,
             differing,
-            tasks_in_doubt: tasks_in_doubt(cut, touched, &in_doubt),
+            tasks_in_doubt: doubts.beside(&in_doubt),
+ not_compared: Vec::new(),
             in_doubt,
             lost,
             calls: calls.filter_map(OutsideCall::of).collect(),
             unanswered: unanswered.filter_map(OutsideCall::of).collect(),
             commands: pass.dropped_commands().cloned().collect(),
-        })
+        };
+        let not_compared = not_compared((survivors, cut), script, (&differences.not_compared, &report));
+        Ok(Self { not_compared, ..report })
+    }
+
+    /// The [starts of the digests](RequestTag::digest_start) of all requests that it lists.
+    pub fn named(&self) -> FxHashSet<u32> {
+        let ids = self.changed.iter().chain(&self.in_doubt).map(|it| it.request.key.start());
+        let tags = self.differing.iter().map(|it| it.tag);
+        let tags = tags.chain(self.tasks_in_doubt.iter().map(|it| it.request));
+        let tags = tags.chain(self.not_compared.iter().map(|it| it.tag));
+        let tags = tags.chain(self.lost.iter().map(|it| it.tag));
+        ids.chain(tags.map(RequestTag::digest_start)).collect()
     }
 }
 
@@ -322,14 +347,14 @@ fn identify(
 fn in_doubt(
     (survivors, cut): (&dyn Survivors, &Cut),
     script: &Script,
-    (pass, touched): (&Pass, &FxHashSet<u32>),
+    (pass, doubts): (&Pass, &Doubts<'_>),
 ) -> Vec<Changed> {
     let scripted: BTreeMap<_, _> =
         script.requests().filter(|it| it.first.is_none()).map(|it| (it.id, it)).collect();
     let of_kernel = |run: &FirstRun| {
         let mut finder = Finder::new(survivors, run);
         let is_touched =
-            |it: &RequestId| cut.may_have_lost(run.id) || touched.contains(&it.key.start());
+            |it: &RequestId| cut.may_have_lost(run.id) || doubts.has(it.key.start());
         let open = Vec::from_iter(run.open.iter().copied().filter(is_touched));
         let old = open.partition_point(|it| it.batch <= run.floor).saturating_sub(OLD_CALLS_MAX);
         Vec::from_iter(open.iter().enumerate().map(
@@ -349,22 +374,27 @@ fn in_doubt(
     cut.runs().par_iter().flat_map_iter(of_kernel).collect()
 }
 
-/// The requests that lost batches may have run further, by the starts of their keys' digests: a kernel that may have lost some has
-/// a task of theirs at its last batch, or has had work for them since.
-fn touched(cut: &Cut, pass: &Pass) -> FxHashSet<u32> {
-    let lossy = cut.runs().iter().filter(|run| cut.may_have_lost(run.id));
-    let waiting = lossy.flat_map(|run| &run.tasks).map(|it| it.request);
-    waiting.chain(pass.requests_at_losses()).map(RequestTag::digest_start).collect()
-}
-
-/// The tasks of those of them that are not listed themselves.
-fn tasks_in_doubt(cut: &Cut, mut touched: FxHashSet<u32>, listed: &[Changed]) -> Vec<CausedTask> {
-    listed.iter().for_each(|it| _ = touched.remove(&it.request.key.start()));
-    let all = cut.runs().iter().flat_map(|run| &run.tasks);
-    let mut tasks =
-        Vec::from_iter(all.filter(|it| touched.contains(&it.request.digest_start())).cloned());
-    tasks.sort_unstable();
-    tasks
+/// Those of some requests that no other list names.
+fn not_compared(
+    sources: (&dyn Survivors, &Cut),
+    script: &Script,
+    (tags, report): (&[RequestTag], &Report),
+) -> Vec<NotCompared> {
+    let named = report.named();
+    let mut tags = BTreeSet::from_iter(tags.iter().filter(|it| !named.contains(&it.digest_start())));
+    tags.remove(&RequestTag::default());
+    let of = |step: &Scripted| {
+        let retry = step.retry.as_ref().filter(|_| tags.contains(&step.request))?;
+        let request = Some((retry.id, call_of(&retry.redo.request)));
+        Some(NotCompared { tag: step.request, request })
+    };
+    let mut all: Vec<_> = script.steps().filter_map(of).collect();
+    all.iter().for_each(|it| _ = tags.remove(&it.tag));
+    let old = Vec::from_iter(tags.into_iter().copied());
+    let mut known = identify(sources, &old[..old.len().min(OLD_CALLS_MAX)]);
+    let request = |(id, request): (RequestId, Request)| (id, call_of(&request));
+    all.extend(old.into_iter().map(|tag| NotCompared { tag, request: known.remove(&tag).map(request) }));
+    all
 }
 
 /// The requests that do not survive, for which something ran beyond the cut and nothing has run again.

@@ -84,6 +84,8 @@ pub struct Trace {
     pub sent: Option<u64>,
     /// The time and the seed of such a transaction.
     pub values: Option<(Time, u64)>,
+    /// How it has failed, if that is what it has told its caller.
+    pub failure: Option<Box<Failure>>,
 }
 
 /// A request that is admitted again.
@@ -240,12 +242,12 @@ fn traces(cut: &Cut) -> Vec<(Moment, Entry)> {
     let (mut known, mut traces) =
         (FxHashSet::from_iter(steps.filter_map(|it| it.transaction)), Vec::new());
     for ran in cut.all_beyond() {
-        for LoggedStep { head, sent, .. } in &ran.log.steps {
+        for LoggedStep { head, sent, heard_failure, .. } in &ran.log.steps {
             if let (Some((kernel, moment)), Some(vat)) = (*sent, head.sender)
                 && lost_from(kernel).is_some_and(|it| it <= moment)
             {
-                let trace =
-                    Trace { request: head.request, vat, sent: Some(head.name), values: None };
+                let (request, sent, failure) = (head.request, Some(head.name), heard_failure.clone());
+                let trace = Trace { request, vat, sent, values: None, failure };
                 traces.push(at(ran, kernel, moment, trace));
             }
         }
@@ -257,7 +259,7 @@ fn traces(cut: &Cut) -> Vec<(Moment, Entry)> {
                     ran,
                     kernel,
                     moment,
-                    Trace { request, vat, sent: None, values: Some(values) },
+                    Trace { request, vat, sent: None, values: Some(values), failure: None },
                 ));
             }
         }

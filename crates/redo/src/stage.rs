@@ -4,6 +4,7 @@
 //! *waves* of steps that do not [conflict](crate::footprints). A wave's steps are given their turns together, and it ends when the
 //! kernels have nothing left to do.
 
+mod callees;
 mod kernels;
 mod member;
 mod pass;
@@ -14,9 +15,10 @@ mod window;
 use std::ops::Range;
 
 use crank_abi::FailureKind;
-use crank_kernel::{Command, Input, Kernel, KernelId, Outcome, REVOKED, StepEnd, Time, Turn};
+use crank_kernel::{Command, Held, Input, Kernel, KernelId, Outcome, REVOKED, StepEnd, Time, Turn};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use self::callees::Callees;
 use self::kernels::{Ended, Kernels};
 use self::pass::Notes;
 pub use self::pass::Pass;
@@ -51,6 +53,9 @@ pub struct Stage<'a> {
     amendments: &'a Amendments,
     kernels: Kernels,
     waiting: Waiting,
+    callees: Callees<'a>,
+    /// No lost batch can have had a later time.
+    latest_time: Time,
     /// For each entry, whether it has had its turn.
     is_past: Vec<bool>,
     /// The time of the present window's last entry.
@@ -76,11 +81,12 @@ impl<'a> Stage<'a> {
         script: &'a Script,
         amendments: &'a Amendments,
     ) -> Result<Self, Error> {
+        let (callees, latest_time) = (Callees::new(script), survivors.0.latest_time());
         let kernels = Kernels::at_cut(survivors, cut, &amendments.refusals())?;
         let (waiting, is_past) = (Waiting::new(cut, script), vec![false; script.entries.len()]);
         let (window_end, notes) = (kernels.time, Notes::default());
         let ticks = kernels.ticks_for_keys(cut);
-        Ok(Self { cut, script, amendments, kernels, waiting, is_past, window_end, ticks, notes })
+        Ok(Self { cut, script, amendments, kernels, waiting, callees, latest_time, is_past, window_end, ticks, notes })
     }
 
     /// Runs the script, with so many steps in a window at most.
@@ -117,6 +123,9 @@ impl<'a> Stage<'a> {
         for member in &mut self.kernels.members {
             member.results.unanswered =
                 member.kernel.unanswered_calls().map_err(|it| member.fault(it))?;
+            let messages = member.kernel.causes_of_messages(self.latest_time);
+            let messages = messages.map_err(|it| member.fault(it))?.into_iter();
+            self.notes.handlers.extend(messages.filter(|it| self.cut.may_have_lost(it.0)).map(|it| it.1));
         }
         let results = self.kernels.members.iter_mut().map(|it| std::mem::take(&mut it.results));
         let lossy =
@@ -322,12 +331,13 @@ impl<'a> Stage<'a> {
         for (nth, (kernel, step)) in (1..).zip(due) {
             let anew = (now, xxh3_64_with_seed(&step.to_le_bytes(), self.kernels.salt.short()));
             let (time, seed) = values.take_if(|_| nth == count).unwrap_or(anew);
-            self.kernels.member(kernel).turns.push(Turn {
-                step,
-                time,
-                seed,
-                ending: StepEnd::Open,
-            });
+            let failure = self.callees.take_failure(step, &self.waiting);
+            self.notes.failures_due.extend(failure.map(|it| it.0));
+            let ending = match failure.filter(|it| self.amendments.must_hear_failure(it.0)) {
+                Some((_, it)) => StepEnd::LeavesNothing(Box::new(Outcome::Failed(it.clone()))),
+                None => StepEnd::Open,
+            };
+            self.kernels.member(kernel).turns.push(Turn { step, time, seed, ending });
         }
     }
 
@@ -335,6 +345,7 @@ impl<'a> Stage<'a> {
     /// turn is given another.
     fn settle(&mut self) -> Result<(), Error> {
         self.kernels.settle(self.script)?;
+        let mut others = Vec::new();
         for member in &mut self.kernels.members {
             for held in std::mem::take(&mut member.results.held) {
                 let name = held.head.name;
@@ -346,9 +357,25 @@ impl<'a> Stage<'a> {
                             .push(Turn { time: time.max(step.turn.time), ..step.turn.clone() })
                     }
                     Some(_) => self.waiting.add_scripted(member.id, name),
-                    None => self.waiting.add_other(member.id, held),
+                    None => others.push((member.id, held)),
                 }
             }
+        }
+        others.into_iter().try_for_each(|(kernel, held)| self.add_other(kernel, held))
+    }
+
+    /// Takes note of a step that has no place in the script.
+    fn add_other(&mut self, kernel: KernelId, held: Held) -> Result<(), Error> {
+        self.waiting.add_other(kernel, held);
+        if !self.cut.may_have_lost(kernel) || held.head.is_escrows {
+            return Ok(());
+        }
+        let member = self.kernels.member(kernel);
+        let cause = member.kernel.cause_of_step(held.head.name).map_err(|it| member.fault(it))?;
+        if let Some((handler, call)) = cause {
+            self.notes.handlers.push(handler);
+            let reply = call.and_then(|it| self.kernels.member(it.kernel).kernel.step_of_reply(it));
+            reply.into_iter().for_each(|reply| self.callees.add(held.head.name, reply));
         }
         Ok(())
     }

@@ -12,7 +12,7 @@ mod trial;
 use std::collections::BTreeSet;
 use std::sync::{Arc, Mutex};
 
-use crank_kernel::{Batch, BatchIndex, Input, Kernel, KernelId, Request, Sandbox};
+use crank_kernel::{Batch, BatchIndex, Input, Kernel, KernelId, Request, Sandbox, Time};
 use crank_node::archive::Recorded;
 use crank_node::{Entry, Remnant};
 use crank_redo::{ClientRecord, Heard, Recovered, Report, Surviving, Survivors};
@@ -313,6 +313,10 @@ impl Survivors for Remains<'_> {
 
     fn heard_by_floor(&self, kernel: KernelId) -> &[Heard] {
         &self.heard[kernel.0 as usize]
+    }
+
+    fn latest_time(&self) -> Time {
+        self.sources.latest_time
     }
 
     fn records(&self) -> &[ClientRecord] {

@@ -3,7 +3,7 @@
 use std::io;
 
 use bytes::Bytes;
-use crank_kernel::{BatchIndex, KernelId};
+use crank_kernel::{BatchIndex, KernelId, Time};
 use crank_node::{NodeId, Remnant};
 use crank_storage::Inventory;
 use rayon::prelude::*;
@@ -22,6 +22,8 @@ pub struct Sources {
     origins: Vec<(String, Box<dyn Origin>)>,
     /// By kernel. A copy's place in its list is its number as a replica, from 1.
     copies: Vec<Vec<Copy>>,
+    /// No batch of their cluster can have had a later time, not even a lost one.
+    pub latest_time: Time,
 }
 
 /// What one source has of one kernel.
@@ -85,7 +87,7 @@ impl Sources {
             .map(KernelId)
             .map(copies_of)
             .collect::<Result<_, RecoveryError>>()?;
-        Ok(Self { origins, copies })
+        Ok(Self { origins, copies, latest_time: Time(u64::MAX) })
     }
 
     /// Names each store whose last batches of some kernel cannot be read.

@@ -19,7 +19,7 @@ use crank_audit::{
     SnapshotCut, Sources,
 };
 use crank_control::Map;
-use crank_kernel::{Generation, Hash, Optimize};
+use crank_kernel::{Generation, Hash, Optimize, Time};
 use crank_node::NodeId;
 use crank_redo::ClientRecord;
 use crank_storage::{Heeds, Store, Whereabouts};
@@ -38,6 +38,9 @@ use crate::stored_history::StoredHistory;
 
 /// About what the nodes take to start again and elect their leaders.
 const RESTART_TIME: Duration = Duration::from_secs(3);
+
+/// How far a lost leader's clock is taken to have been ahead of the nodes' at most. Later timers are not in doubt.
+const CLOCK_LEAD_MS_MAX: u64 = 60 * 60 * 1000;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -82,6 +85,8 @@ struct Found {
     /// Who goes on holding the old history, unless the result is an export.
     keepers: Option<Keepers>,
     promotion: Option<Promotion>,
+    /// By the nodes' clocks, if there are any.
+    now_ms: Option<u64>,
     /// What each line of progress begins with.
     phase: &'static str,
 }
@@ -299,6 +304,7 @@ impl Options {
         if let Some(members) = members {
             found.origins.push(("the nodes".into(), Box::new(members.origin())));
             found.maps.extend(members.maps().cloned());
+            found.now_ms = Some(members.now_ms());
             for place in members.stores() {
                 match open_store(place, members.map()) {
                     Ok(store) if store.cluster() == members.map().charter().to_string() => {
@@ -347,14 +353,16 @@ impl Options {
             mut warnings,
             keepers,
             promotion,
+            now_ms,
             phase,
             ..
         } = found;
         let (sandbox, progress) =
             (crank_code_cache::sandbox(Optimize::Speed)?, Progress::default());
         let (redo, began) = (crank_redo::Progress::default(), Instant::now());
-        let sources =
+        let mut sources =
             showing(|| format!("{phase}reading what survives"), || Sources::gather(origins))?;
+        sources.latest_time = now_ms.map_or(sources.latest_time, |it| Time(it + CLOCK_LEAD_MS_MAX));
         warnings.extend(sources.damage());
         let describe = || format!("{phase}{redo}{}", from_checkpoints(&progress));
         let recovery = &showing(describe, || {

@@ -6,7 +6,7 @@ use std::time::{Duration, UNIX_EPOCH};
 use crank_audit::{Json, Recovery, SnapshotCut};
 use crank_kernel::{CausedTask, Hash, Outcome, Request, RequestTag, SeenCall, Time};
 use crank_redo::{
-    Changed, Difference, Differing, DroppedCommand, KernelEnd, LostRequest, OutsideCall,
+    Changed, Difference, Differing, DroppedCommand, KernelEnd, LostRequest, NotCompared, OutsideCall,
 };
 use serde_json::{Value, json};
 
@@ -55,8 +55,10 @@ impl Proposal {
         let heading =
             "These were admitted, and may have had another answer from batches that are lost:";
         let mut in_doubt = lines.list(heading, &report.in_doubt, in_doubt);
-        let heading = "These tasks may have ended otherwise in batches that are lost:";
+        let heading = "These tasks, messages and timers may have ended otherwise in batches that are lost:";
         in_doubt.extend(lines.list(heading, &report.tasks_in_doubt, task));
+        let heading = "These agree with all that survives, which lacks some of their handlers' first runs:";
+        let not_compared = lines.list(heading, &report.not_compared, not_compared);
         let heading = "These are lost, since the batches before them are:";
         let mut lost = lines.list(heading, recovery.stranded(), stranded);
         let heading = "These are lost, and other kernels have seen this much of them:";
@@ -91,7 +93,7 @@ impl Proposal {
         );
         let json = json!({
             "ok": true, "hash": hash.to_string(), "kernels": kernels, "redone": report.redone, "added": report.added, "changed": changed,
-            "differing": differing, "in_doubt": in_doubt, "lost": lost, "calls": calls, "unanswered": unanswered, "commands": commands, "closes": closes, "dead": dead,
+            "differing": differing, "in_doubt": in_doubt, "not_compared": not_compared, "lost": lost, "calls": calls, "unanswered": unanswered, "commands": commands, "closes": closes, "dead": dead,
             "promotion": promotion, "warnings": warnings,
         });
         Self { hash, json, words: lines.0 }
@@ -198,6 +200,17 @@ fn task(CausedTask { request, handler: (actor, method) }: &CausedTask) -> (Strin
     (
         format!("{actor} {method}, for {request}"),
         json!({"request": request, "actor": actor.to_string(), "method": method, "key": null, "after": null}),
+    )
+}
+
+fn not_compared(NotCompared { tag, request }: &NotCompared) -> (String, Value) {
+    let Some((id, (actor, method, key))) = request else {
+        let request = part_of_id(*tag);
+        return (request.clone(), json!({"request": request, "actor": null, "method": null, "key": null}));
+    };
+    (
+        format!("{id} ({actor} {method}, key {key})"),
+        json!({"request": id.to_string(), "actor": actor.to_string(), "method": method, "key": key.to_string()}),
     )
 }
 

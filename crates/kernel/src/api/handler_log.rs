@@ -9,7 +9,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use bytes::Bytes;
-use crank_abi::VatId;
+use crank_abi::{Failure, VatId};
 
 use crate::api::rules::TICK_BITS;
 use crate::{
@@ -142,6 +142,8 @@ pub struct LoggedStep {
     pub cranks: (DeliveryId, Option<DeliveryId>),
     /// The other kernel that has sent it, and when.
     pub sent: Option<(KernelId, Moment)>,
+    /// How its callee has failed, if it brings the news of that.
+    pub heard_failure: Option<Box<Failure>>,
 }
 
 /// What a part of a transaction knows of its step.

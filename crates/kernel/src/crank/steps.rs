@@ -4,7 +4,7 @@
 //! cut gives up its attempt instead, and is woken. So nothing runs early, and the redo's order is the only one.
 
 use bytes::Bytes;
-use crank_abi::{Address, CallId, Failure, home_id};
+use crank_abi::{Address, CallId, Failure, FailureKind, home_id};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
 use crate::admission::keys::{Claim, Owners};
@@ -46,6 +46,8 @@ struct Heading {
     actor: u64,
     /// A hash of the reply that it brings from another actor or from outside.
     reply: Option<u64>,
+    /// That of a callee, if it brings one.
+    failure: Option<Box<Failure>>,
 }
 
 impl Redo {
@@ -137,7 +139,7 @@ impl State {
             vat: message.lane.to,
             sender: sender_of(message),
         };
-        Ok(Some(Heading { head, actor: hash_of(start.envelope.to), reply: None }))
+        Ok(Some(Heading { head, actor: hash_of(start.envelope.to), reply: None, failure: None }))
     }
 
     fn resumption(
@@ -157,9 +159,8 @@ impl State {
         let home = branch.and_then(|it| self.apps.vat_of(Address { id: home_id(it.id), ..it }));
         let actor = actor.map(hash_of);
         let (is_escrows, is_reply) = (purpose.is_escrows(), verdict.is_some());
-        let which = u64::from(call.0) << 2 | u64::from(is_escrows) << 1 | u64::from(is_reply);
         let head = StepHead {
-            name: xxh3_64([task.alias().to_bytes(), which.to_le_bytes()].as_flattened()),
+            name: name_of_resumption(task, call, (is_escrows, is_reply)),
             request: task.origin.account.tag(),
             kind: StepKind::Resumption,
             is_escrows,
@@ -173,7 +174,11 @@ impl State {
             (Verdict::Returned { result, .. }, _) => hash_of_reply(Ok(result)),
             (_, failure) => hash_of_reply(Err(failure.expect("it has not returned"))),
         });
-        Some(Heading { head, actor: actor.unwrap_or_default(), reply })
+        // A cancel and a withdrawal have steps of their own.
+        let failure = verdict.filter(|it| !is_escrows && !matches!(it, Verdict::Withdrawn(..)));
+        let failure = failure.and_then(Verdict::failure);
+        let failure = failure.filter(|it| it.kind != FailureKind::Cancelled).cloned().map(Box::new);
+        Some(Heading { head, actor: actor.unwrap_or_default(), reply, failure })
     }
 }
 
@@ -357,6 +362,7 @@ impl Crank<'_> {
             transaction: None,
             cranks: (self.id, None),
             sent: None,
+            heard_failure: None,
         });
         Ok(())
     }
@@ -403,7 +409,7 @@ impl Crank<'_> {
 
     fn log_step(
         &mut self,
-        (Heading { head, actor, reply }, message): (Heading, &Message),
+        (Heading { head, actor, reply, failure }, message): (Heading, &Message),
         (moment, (time, seed)): (Moment, (Time, u64)),
         (draft, ending): (Draft, Option<StepEnd>),
     ) -> Result<(), Fault> {
@@ -438,6 +444,7 @@ impl Crank<'_> {
             transaction: (txn.number != 0).then(|| name_of_transaction(txn)),
             cranks: (self.id, cause),
             sent: sent.map(|it| (it, Moment::of_message(message.sent().0))),
+            heard_failure: failure,
         });
         Ok(())
     }
@@ -455,6 +462,15 @@ fn sender_of(message: &Message) -> Option<crank_abi::VatId> {
 
 fn name_of_start(lineage: Lineage, actor: Address<'_>) -> u64 {
     xxh3_64_with_seed(&lineage.to_bytes(), hash_of(actor))
+}
+
+pub(crate) fn name_of_resumption(
+    task: &Task,
+    call: CallId,
+    (is_escrows, is_reply): (bool, bool),
+) -> u64 {
+    let which = u64::from(call.0) << 2 | u64::from(is_escrows) << 1 | u64::from(is_reply);
+    xxh3_64([task.alias().to_bytes(), which.to_le_bytes()].as_flattened())
 }
 
 /// The name of the step in which a cancel fails the task that began with another.

@@ -13,7 +13,7 @@ use crate::messages::message::{Body, Handle, Manner, Start, Waiter};
 use crate::state::State;
 use crate::tasks::task::{OpenCall, Purpose, Task, Wait, open_start};
 use crate::txn::record::{Record, Wait as TxnWait};
-use crate::{ActorId, Answer, Fault, KernelId, RequestId, RequestState, RequestTag, Time};
+use crate::{ActorId, Answer, Fault, KernelId, RequestId, RequestState, Time};
 
 /// Which tasks to list.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -50,15 +50,6 @@ pub struct ListedTask {
     pub waits: Vec<(Awaited, Option<Time>)>,
     /// How many it has in all.
     pub wait_count: u64,
-}
-
-/// A task, and what it belongs to.
-#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord)]
-pub struct CausedTask {
-    /// The request that has caused it, perhaps through messages and timers. It may have been answered long ago.
-    pub request: RequestTag,
-    /// Its actor and method.
-    pub handler: (ActorId, String),
 }
 
 /// One thing that a task waits for.
@@ -149,14 +140,6 @@ impl State {
         listed.sort_unstable_by_key(|it| (it.began, it.name.1, it.name.0));
         listed.truncate(filter.most.into());
         Ok(listed)
-    }
-
-    pub fn causes_of_tasks(&self) -> Result<Vec<CausedTask>, Fault> {
-        let describe = |task: &Task| {
-            let handler = handler(open_start(&task.start)?.envelope);
-            Ok(CausedTask { request: task.origin.account.tag(), handler })
-        };
-        self.tasks.values().map(|it| describe(it)).collect()
     }
 
     fn list_transaction(&self, record: &Record, envelope: Envelope<'_>) -> ListedTask {

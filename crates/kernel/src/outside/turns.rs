@@ -56,6 +56,11 @@ impl Turns {
         self.waiting.insert((step, number), waiter);
     }
 
+    /// The oldest that waits for a step's turn.
+    pub fn waiter(&self, step: u64) -> Option<&Waiter> {
+        self.waiting.range((step, 0)..=(step, u64::MAX)).next().map(|it| it.1)
+    }
+
     pub fn recall(&mut self, name: u64, choice: Recalled) {
         self.recalled.insert(name, choice);
     }

@@ -2,10 +2,12 @@
 
 use crank_kernel::{Answer, Batch, Command, Key, Query};
 use crank_redo::Surviving;
+use deals_actors::Op::{Apply, Near};
 use probe_actors::Step::*;
 use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, decode, encode};
+use crate::deals::firms;
 use crate::fate::Fate;
 use crate::network::Weather::Calm;
 use crate::recovery::Logs;
@@ -263,26 +265,81 @@ fn a_request_of_an_intact_kernel_is_listed_if_only_lost_batches_have_had_its_cal
     assert_eq!(Vec::from_iter(listed), [&far], "{report:?}");
 }
 
-/// An open bug: journal/bugs/redo-fails-a-caller-whose-lost-callee-succeeds.md.
 #[test]
-#[should_panic(expected = "the callee has booked")]
+fn a_timer_or_a_message_is_listed_if_lost_batches_may_have_run_it() {
+    for way in 0..6 {
+        let (mut cluster, names) = puppets();
+        let [near, far] = &names;
+        let send = || Send(near.clone(), vec![Random]);
+        match way {
+            // No survivor's clock reaches the second.
+            0 | 1 => cluster.tell(near, &[After(1000, vec![Random])]),
+            2 => cluster.tell(far, &[After(1000, vec![send()])]),
+            3 => cluster.tell(far, &[After(1000, vec![Call(near.clone(), Vec::new())])]),
+            // A lost batch may have resumed the vat. The second message reaches it only there.
+            _ => {
+                cluster.pull(&format!("puppet/{near}"), Command::Pause);
+                cluster.tell(far, &[After(if way == 4 { 1 } else { 1000 }, vec![send()])])
+            }
+        };
+        cluster.pass_time(20);
+        cluster.drain();
+        let (survive, others) = (cluster.members[0].log.len(), cluster.members[1].log.len());
+        cluster.pass_time(2000);
+        lose_from_here(&mut cluster, &names);
+        if way == 1 {
+            cluster.members[1].log.truncate(others);
+        }
+        let report = Logs::losing(&cluster, survive).recover().1;
+        let listed = Vec::from_iter(report.tasks_in_doubt.iter().map(|it| &it.handler.0.id));
+        assert_eq!(listed, [near], "way {way}: {report:?}");
+    }
+}
+
+#[test]
+fn a_transaction_is_named_if_the_first_run_of_one_of_its_handlers_is_lost() {
+    let (mut cluster, [lossy, root, other]) = firms(2, [0, 1, 1]);
+    let survive = cluster.members[0].log.len();
+    cluster.deal(&root, &[Near(lossy, vec![Apply(1)])]);
+    cluster.deal(&other, &[Apply(1)]);
+    cluster.drain();
+    let report = Logs::losing(&cluster, survive).recover().1;
+    let named = report.not_compared.iter().map(|it| &it.request.as_ref().unwrap().1.0.id);
+    assert_eq!((report.redone, Vec::from_iter(named)), (2, vec![&root]), "{report:?}");
+}
+
+#[test]
 fn a_lost_callee_does_not_succeed_beside_a_caller_that_fails_for_it() {
-    let (mut cluster, [near, far]) = puppets();
     // It panics if the count is already the greatest.
-    let ship = Call(near.clone(), vec![Add(1)]);
-    let charge = Call(near.clone(), vec![Undoable(0, vec![Sleep(100_000)]), Sleep(1)]);
-    cluster.begin(&far, &[charge, Sleep(100), ship]);
-    cluster.drain();
-    cluster.pass_time(10);
-    cluster.drain();
+    for ship in [vec![Add(1)], vec![Sleep(20), Add(1)]] {
+        let (mut cluster, [near, far]) = puppets();
+        let charge = Call(near.clone(), vec![Undoable(0, vec![Sleep(100_000)]), Sleep(1)]);
+        cluster.begin(&far, &[charge, Sleep(100), Call(near.clone(), ship)]);
+        cluster.drain();
+        cluster.pass_time(10);
+        cluster.drain();
+        let survive = cluster.members[0].log.len();
+        cluster.tell(&near, &[Add(i64::MAX)]);
+        for _ in 0..2 {
+            cluster.pass_time(200);
+            cluster.drain();
+        }
+        let (mut after, report) = Logs::losing(&cluster, survive).recover();
+        after.drain();
+        assert_eq!(after.count(&near), 0, "the callee has booked: {report:?}");
+        assert!(after.incidents(1).is_empty() && report.changed.is_empty(), "{report:?}");
+    }
+}
+
+#[test]
+fn a_request_stands_though_its_lost_callee_would_not_fail_again() {
+    let (mut cluster, [near, far]) = puppets();
     let survive = cluster.members[0].log.len();
     cluster.tell(&near, &[Add(i64::MAX)]);
-    cluster.pass_time(200);
-    cluster.drain();
-    let (mut after, report) = Logs::losing(&cluster, survive).recover();
-    after.drain();
-    let has_failed = !after.incidents(1).is_empty();
-    assert!(!has_failed || after.count(&near) == 0, "the callee has booked: {report:?}");
+    cluster.tell(&far, &[Join(vec![(near.clone(), vec![Add(1)])]), Add(7)]);
+    let (after, report) = Logs::losing(&cluster, survive).recover();
+    assert!(report.changed.is_empty() && report.differing.is_empty(), "{report:?}");
+    assert_eq!([&near, &far].map(|it| after.count(it)), [0, 7]);
 }
 
 /// Its first time lies before its deadline, so it must not go by that once the deadline has passed.

@@ -1,6 +1,6 @@
 //! What has come of one run through the whole script.
 
-use crank_kernel::{Effect, Fetch, FetchKey, KernelId, Outcome, RequestId, RequestTag};
+use crank_kernel::{CausedTask, Effect, Fetch, FetchKey, KernelId, Outcome, RequestId, RequestTag};
 use rayon::prelude::*;
 use rustc_hash::{FxHashMap, FxHashSet};
 
@@ -18,6 +18,10 @@ pub struct Notes {
     pub failed_trials: FxHashSet<u64>,
     /// The requests whose lost steps have not left their traces when they were let go for them.
     pub sleepers: FxHashSet<RequestTag>,
+    /// The steps that first brought the failures of lost callees, as far as those have run again.
+    pub failures_due: FxHashSet<u64>,
+    /// On the kernels that may have lost batches: those of the steps with no place in the script, and all that wait at the end.
+    pub handlers: Vec<CausedTask>,
 }
 
 pub struct Pass {
@@ -107,6 +111,17 @@ impl Pass {
     /// The requests for which it has run something on the kernels that may have lost batches.
     pub fn requests_at_losses(&self) -> impl Iterator<Item = RequestTag> {
         self.lossy.iter().flat_map(|it| self.results[it.0 as usize].observed.requests())
+    }
+
+    /// The handlers that it has brought to those kernels, and that lost batches may have run.
+    pub fn handlers_at_losses(&self) -> &[CausedTask] {
+        &self.notes.handlers
+    }
+
+    /// The steps that first brought a lost callee's failure, and have not done so now.
+    pub fn missing_failures(&self) -> impl Iterator<Item = u64> {
+        let has_come = |step: &u64| self.results.iter().any(|it| it.heard_failures.contains(step));
+        self.notes.failures_due.iter().copied().filter(move |it| !has_come(it))
     }
 
     /// The dead letters and stalled tasks of the kernels that may have lost batches.

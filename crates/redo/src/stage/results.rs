@@ -34,6 +34,8 @@ pub struct Results {
     pub refused_amounts: FxHashSet<RequestTag>,
     /// Those of the present window, unless the refusal was recalled.
     pub short: Vec<RequestTag>,
+    /// The steps that have brought a callee's failure.
+    pub heard_failures: FxHashSet<u64>,
     /// The steps that have ended in the present wave.
     pub ended: FxHashSet<u64>,
     /// The steps that were held back since the stage last looked.
@@ -78,6 +80,7 @@ impl Results {
         self.observed.take_from(&mut log);
         for step in log.steps {
             self.ended.insert(step.head.name);
+            self.heard_failures.extend(step.heard_failure.map(|_| step.head.name));
             match step.turn.ending {
                 StepEnd::LeavesNothing(outcome) => {
                     _ = self.left_nothing.insert(step.head.name, *outcome)

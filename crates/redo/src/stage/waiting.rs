@@ -95,6 +95,12 @@ impl Waiting {
         self.of(request).next().is_some()
     }
 
+    /// How many of a request's traces have yet to have their turns.
+    pub fn traces_ahead(&self, request: RequestTag) -> usize {
+        let all = (request, KernelId(0), VatId(0))..=(request, KernelId(u32::MAX), VatId(u64::MAX));
+        self.traces.range(all).map(|it| it.1).sum()
+    }
+
     /// A trace has had its turn.
     pub fn pass(&mut self, kernel: KernelId, trace: &Trace) {
         let key = (trace.request, kernel, trace.vat);
