@@ -3,7 +3,8 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crank_kernel::{
-    Batch, BatchIndex, Incident, Input, Kernel, KernelId, Notice, Outcome, RecoveryInput, RequestId, StepEnd,
+    Batch, BatchIndex, Incident, Input, Kernel, KernelId, Notice, Outcome, RecoveryInput,
+    RequestId, StepEnd,
 };
 use crank_redo::{Error, Progress, Recovered, Report, Surviving, Survivors};
 use fastrand::Rng;
@@ -173,7 +174,8 @@ impl<'a> Logs<'a> {
     /// The requests that were admitted in batches that survive, and whose handlers have had effects in lost ones, by the starts
     /// of their digests. It takes the tails as they were before the loss.
     fn run_in_loss(&self, whole: &[Vec<Surviving>]) -> Result<BTreeSet<u32>, Violation> {
-        let (mut admitted, mut effects, mut dropped) = (BTreeSet::new(), Vec::new(), BTreeSet::new());
+        let (mut admitted, mut effects, mut dropped) =
+            (BTreeSet::new(), Vec::new(), BTreeSet::new());
         if self.loser.is_none() {
             return Ok(admitted);
         }

@@ -78,7 +78,8 @@ impl Amendments {
         let wrong: Vec<_> = script.steps().filter(is_open).filter(is_wrong).collect();
         let mut next = Self { patience: self.patience.saturating_sub(1), ..self.clone() };
         next.sleepers.extend(pass.sleepers());
-        let missing = Vec::from_iter(pass.missing_failures().filter(|it| !self.failures.contains(it)));
+        let missing =
+            Vec::from_iter(pass.missing_failures().filter(|it| !self.failures.contains(it)));
         if next.sleepers.len() > self.sleepers.len()
             && !(wrong.is_empty() && differences.is_empty() && missing.is_empty())
         {

@@ -53,7 +53,8 @@ impl<'a> Comparison<'a> {
         let logs = || cut.all_beyond().map(|ran| &ran.log);
         let incidents = logs().flat_map(|log| &log.incidents).map(|it| it.1).collect();
         let has_losses = cut.runs().iter().any(|it| cut.may_have_lost(it.id));
-        let mut comparison = Self { script, first: ByKey::default(), shared, incidents, has_losses };
+        let mut comparison =
+            Self { script, first: ByKey::default(), shared, incidents, has_losses };
         // The parts of a transaction that has dropped its changes are committed too.
         let dropped = logs().flat_map(|log| &log.steps);
         let dropped = dropped.filter(|it| matches!(it.turn.ending, StepEnd::LeavesNothing(_)));

@@ -20,7 +20,8 @@ pub struct Doubts<'a> {
 
 impl<'a> Doubts<'a> {
     pub fn new(cut: &'a Cut, pass: &'a Pass) -> Self {
-        let tasks = cut.runs().iter().filter(|it| cut.may_have_lost(it.id)).flat_map(|it| &it.tasks);
+        let tasks =
+            cut.runs().iter().filter(|it| cut.may_have_lost(it.id)).flat_map(|it| &it.tasks);
         let messages = cut.runs().iter().flat_map(|it| &it.messages);
         let messages = messages.filter(|it| cut.may_have_lost(it.0)).map(|it| &it.1);
         let handlers = Vec::from_iter(tasks.chain(messages).chain(pass.handlers_at_losses()));

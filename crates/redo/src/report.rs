@@ -209,14 +209,15 @@ impl Report {
             changed,
             differing,
             tasks_in_doubt: doubts.beside(&in_doubt),
- not_compared: Vec::new(),
+            not_compared: Vec::new(),
             in_doubt,
             lost,
             calls: calls.filter_map(OutsideCall::of).collect(),
             unanswered: unanswered.filter_map(OutsideCall::of).collect(),
             commands: pass.dropped_commands().cloned().collect(),
         };
-        let not_compared = not_compared((survivors, cut), script, (&differences.not_compared, &report));
+        let not_compared =
+            not_compared((survivors, cut), script, (&differences.not_compared, &report));
         Ok(Self { not_compared, ..report })
     }
 
@@ -353,8 +354,7 @@ fn in_doubt(
         script.requests().filter(|it| it.first.is_none()).map(|it| (it.id, it)).collect();
     let of_kernel = |run: &FirstRun| {
         let mut finder = Finder::new(survivors, run);
-        let is_touched =
-            |it: &RequestId| cut.may_have_lost(run.id) || doubts.has(it.key.start());
+        let is_touched = |it: &RequestId| cut.may_have_lost(run.id) || doubts.has(it.key.start());
         let open = Vec::from_iter(run.open.iter().copied().filter(is_touched));
         let old = open.partition_point(|it| it.batch <= run.floor).saturating_sub(OLD_CALLS_MAX);
         Vec::from_iter(open.iter().enumerate().map(
@@ -381,7 +381,8 @@ fn not_compared(
     (tags, report): (&[RequestTag], &Report),
 ) -> Vec<NotCompared> {
     let named = report.named();
-    let mut tags = BTreeSet::from_iter(tags.iter().filter(|it| !named.contains(&it.digest_start())));
+    let mut tags =
+        BTreeSet::from_iter(tags.iter().filter(|it| !named.contains(&it.digest_start())));
     tags.remove(&RequestTag::default());
     let of = |step: &Scripted| {
         let retry = step.retry.as_ref().filter(|_| tags.contains(&step.request))?;
@@ -393,7 +394,9 @@ fn not_compared(
     let old = Vec::from_iter(tags.into_iter().copied());
     let mut known = identify(sources, &old[..old.len().min(OLD_CALLS_MAX)]);
     let request = |(id, request): (RequestId, Request)| (id, call_of(&request));
-    all.extend(old.into_iter().map(|tag| NotCompared { tag, request: known.remove(&tag).map(request) }));
+    all.extend(
+        old.into_iter().map(|tag| NotCompared { tag, request: known.remove(&tag).map(request) }),
+    );
     all
 }
 

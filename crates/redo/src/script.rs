@@ -246,7 +246,8 @@ fn traces(cut: &Cut) -> Vec<(Moment, Entry)> {
             if let (Some((kernel, moment)), Some(vat)) = (*sent, head.sender)
                 && lost_from(kernel).is_some_and(|it| it <= moment)
             {
-                let (request, sent, failure) = (head.request, Some(head.name), heard_failure.clone());
+                let (request, sent, failure) =
+                    (head.request, Some(head.name), heard_failure.clone());
                 let trace = Trace { request, vat, sent, values: None, failure };
                 traces.push(at(ran, kernel, moment, trace));
             }

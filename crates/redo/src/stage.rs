@@ -86,7 +86,19 @@ impl<'a> Stage<'a> {
         let (waiting, is_past) = (Waiting::new(cut, script), vec![false; script.entries.len()]);
         let (window_end, notes) = (kernels.time, Notes::default());
         let ticks = kernels.ticks_for_keys(cut);
-        Ok(Self { cut, script, amendments, kernels, waiting, callees, latest_time, is_past, window_end, ticks, notes })
+        Ok(Self {
+            cut,
+            script,
+            amendments,
+            kernels,
+            waiting,
+            callees,
+            latest_time,
+            is_past,
+            window_end,
+            ticks,
+            notes,
+        })
     }
 
     /// Runs the script, with so many steps in a window at most.
@@ -125,7 +137,9 @@ impl<'a> Stage<'a> {
                 member.kernel.unanswered_calls().map_err(|it| member.fault(it))?;
             let messages = member.kernel.causes_of_messages(self.latest_time);
             let messages = messages.map_err(|it| member.fault(it))?.into_iter();
-            self.notes.handlers.extend(messages.filter(|it| self.cut.may_have_lost(it.0)).map(|it| it.1));
+            self.notes
+                .handlers
+                .extend(messages.filter(|it| self.cut.may_have_lost(it.0)).map(|it| it.1));
         }
         let results = self.kernels.members.iter_mut().map(|it| std::mem::take(&mut it.results));
         let lossy =

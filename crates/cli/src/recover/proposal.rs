@@ -6,7 +6,8 @@ use std::time::{Duration, UNIX_EPOCH};
 use crank_audit::{Json, Recovery, SnapshotCut};
 use crank_kernel::{CausedTask, Hash, Outcome, Request, RequestTag, SeenCall, Time};
 use crank_redo::{
-    Changed, Difference, Differing, DroppedCommand, KernelEnd, LostRequest, NotCompared, OutsideCall,
+    Changed, Difference, Differing, DroppedCommand, KernelEnd, LostRequest, NotCompared,
+    OutsideCall,
 };
 use serde_json::{Value, json};
 
@@ -55,9 +56,11 @@ impl Proposal {
         let heading =
             "These were admitted, and may have had another answer from batches that are lost:";
         let mut in_doubt = lines.list(heading, &report.in_doubt, in_doubt);
-        let heading = "These tasks, messages and timers may have ended otherwise in batches that are lost:";
+        let heading =
+            "These tasks, messages and timers may have ended otherwise in batches that are lost:";
         in_doubt.extend(lines.list(heading, &report.tasks_in_doubt, task));
-        let heading = "These agree with all that survives, which lacks some of their handlers' first runs:";
+        let heading =
+            "These agree with all that survives, which lacks some of their handlers' first runs:";
         let not_compared = lines.list(heading, &report.not_compared, not_compared);
         let heading = "These are lost, since the batches before them are:";
         let mut lost = lines.list(heading, recovery.stranded(), stranded);
@@ -206,7 +209,10 @@ fn task(CausedTask { request, handler: (actor, method) }: &CausedTask) -> (Strin
 fn not_compared(NotCompared { tag, request }: &NotCompared) -> (String, Value) {
     let Some((id, (actor, method, key))) = request else {
         let request = part_of_id(*tag);
-        return (request.clone(), json!({"request": request, "actor": null, "method": null, "key": null}));
+        return (
+            request.clone(),
+            json!({"request": request, "actor": null, "method": null, "key": null}),
+        );
     };
     (
         format!("{id} ({actor} {method}, key {key})"),
