@@ -65,7 +65,7 @@ And a refusal can be untrue in two.
 - A transfer that is behind a place whose root's kernel is down is called `Late`, and names a healthy party. The home cannot know whether that place was cancelled in time, and it knows no actor to name for it.
 - An `apply` or a `hold` that the home has let through, and whose transaction then fails, keeps its claim until that failure. This has no test.
 
-A forced recovery does not look back. So a change whose refusal was lost with its root may be made there with late funds, and the report lists it as in doubt. This has no test.
+A forced recovery looks back [only for changes whose outcome is lost](bugs/redo-pays-with-late-funds.md).
 While a place of format 7 is the oldest, the history gains a row for each busy millisecond.
 
 A last try examines 256 places with earlier deadlines. Before it refuses for further ones, it asks their roots.

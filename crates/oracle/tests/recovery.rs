@@ -78,6 +78,14 @@ fn a_refusal_is_recalled_though_its_part_has_dropped_that_call_and_served_anothe
         .unwrap();
 }
 
+#[test]
+fn a_workflows_change_waits_again_if_it_first_did() {
+    let story = Story::draw(11_056, &Feature::all(), None);
+    recover(&App::build(), &story, (Loss::Nothing, 11_056), false)
+        .map_err(|it| it.to_string())
+        .unwrap();
+}
+
 /// This is expected to fail. See `journal/bugs/redo-revokes-one-in-a-thousand.md`.
 #[test]
 #[should_panic(expected = "is not redone exactly")]

@@ -1,11 +1,12 @@
 //! What one pass has taught the next.
 //!
-//! A request that has come out otherwise is *struck*: the next pass gives it the outcome `revoked`, and does not run it. Two
-//! things come first, since either may be all that was wrong with it:
+//! A request that has come out otherwise is *struck*: the next pass gives it the outcome `revoked`, and does not run it. Three
+//! things come first, since any may be all that was wrong with it:
 //!
 //! - Another request that differs has used one of its actors before it.
 //! - An escrow has refused it in a lost batch. It is tried with each debit refused that was made there, and stands only if all
 //!   that survives of it then comes out the same.
+//! - It comes from a client's record, and is refused funds. Its place is only an estimate, so it is tried after its neighbours.
 //!
 //! Before all that, a lost callee that has not failed again is given its first failure, since its caller has acted on that.
 //!
@@ -29,12 +30,21 @@ const REFUSALS_MAX: usize = 4;
 /// A change of an amount, by its kernel and its name.
 pub type Debit = (KernelId, u64);
 
+/// How a request is run in one pass.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Try {
+    Plainly,
+    /// After the others of its window, as if it had failed its trial.
+    Later,
+    Refusing(Debit),
+}
+
 /// Requests are known by the names of their first steps.
 #[derive(Default, Clone)]
 pub struct Amendments {
     struck: FxHashSet<u64>,
-    /// The debit that is refused in each of a request's tries, if any is. The first try is the present one.
-    tries: FxHashMap<u64, VecDeque<Option<Debit>>>,
+    /// A request's first try is the present one.
+    tries: FxHashMap<u64, VecDeque<Try>>,
     /// The requests whose lost steps run as soon as they can, since they have slept before they left a trace.
     sleepers: FxHashSet<RequestTag>,
     /// The steps whose lost callees are given their first failures, and do not run.
@@ -52,6 +62,10 @@ impl Amendments {
         self.struck.contains(&step.turn.step)
     }
 
+    pub fn is_put_off(&self, step: &Scripted) -> bool {
+        self.tries.get(&step.turn.step).and_then(VecDeque::front) == Some(&Try::Later)
+    }
+
     pub fn sleepers(&self) -> &FxHashSet<RequestTag> {
         &self.sleepers
     }
@@ -61,7 +75,8 @@ impl Amendments {
     }
 
     pub fn refusals(&self) -> Vec<Debit> {
-        let mut refusals = Vec::from_iter(self.tries.values().filter_map(|it| *it.front()?));
+        let debit = |it: &Try| if let Try::Refusing(debit) = *it { Some(debit) } else { None };
+        let mut refusals = Vec::from_iter(self.tries.values().filter_map(|it| debit(it.front()?)));
         refusals.sort_unstable();
         refusals
     }
@@ -110,10 +125,12 @@ impl Amendments {
             let tries = next.tries.entry(name).or_insert_with(|| {
                 let debits = debits.get(&step.request).into_iter().flatten().take(REFUSALS_MAX);
                 let mut tries = VecDeque::from_iter(
-                    [None; 2].into_iter().take(1 + usize::from(may_be_spoiled)),
+                    [Try::Plainly; 2].into_iter().take(1 + usize::from(may_be_spoiled)),
                 );
-                tries.extend(debits.copied().map(Some));
-                tries.extend((tries.len() > 1).then_some(None));
+                let is_added = step.retry.as_ref().is_some_and(|it| it.is_added);
+                tries.extend((is_added && pass.was_refused(step.request)).then_some(Try::Later));
+                tries.extend(debits.copied().map(Try::Refusing));
+                tries.extend((tries.len() > 1).then_some(Try::Plainly));
                 tries
             });
             tries.pop_front();

@@ -149,8 +149,9 @@ impl Script {
         }
         let cancels = given.extract_if(.., |it| cancels::request_of(&it.1).is_some()).collect();
         placed.extend(cancels::place(cancels, (cut, &traces), &script.under_way));
-        placed.extend(commands::place(given, cut).into_iter().chain(commands::releases(cut)));
-        placed.extend(steps.into_iter().chain(traces));
+        placed.extend(commands::releases(cut).into_iter().chain(steps).chain(traces));
+        // A pause follows the step whose moment it has been given.
+        placed.extend(commands::place(given, cut));
         placed.par_sort_by_key(|(moment, _)| *moment);
 
         let never_back = |latest: &mut Time, (_, entry): (Moment, Entry)| {

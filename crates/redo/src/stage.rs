@@ -15,7 +15,9 @@ mod window;
 use std::ops::Range;
 
 use crank_abi::FailureKind;
-use crank_kernel::{Command, Held, Input, Kernel, KernelId, Outcome, REVOKED, StepEnd, Time, Turn};
+use crank_kernel::{
+    Command, Held, Input, Kernel, KernelId, Outcome, REVOKED, Recalled, StepEnd, Time, Turn,
+};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use self::callees::Callees;
@@ -123,6 +125,8 @@ impl<'a> Stage<'a> {
         self.pass_time(self.script.end)?;
         self.try_again(self.failed_among(0..*decided), limits)?;
 
+        // What is left has no refusal to recall, and runs after funds that came too late for it.
+        self.kernels.heed(Recalled::DEADLINES);
         self.kernels.finish_deploys()?;
         self.kernels.settle(self.script)?;
         self.run_what_is_left()?;
@@ -262,9 +266,9 @@ impl<'a> Stage<'a> {
         let (script, mut sought) = (self.script, Vec::new());
         for &place in places {
             let entry = &script.entries[place];
-            self.is_past[place] = true;
+            let is_retrial = std::mem::replace(&mut self.is_past[place], true);
             match &entry.action {
-                Action::Step(step) => self.begin(entry.kernel, step),
+                Action::Step(step) => self.begin(entry.kernel, step, is_retrial),
                 Action::Trace(trace) => sought.push(Sought { entry, trace, has_led_on: false }),
                 Action::Command(..) | Action::Release(_) => unreachable!("those run alone"),
             }
@@ -293,7 +297,7 @@ impl<'a> Stage<'a> {
     }
 
     /// Gives a step its turn. If it begins a request, that is admitted first.
-    fn begin(&mut self, kernel: KernelId, step: &Scripted) {
+    fn begin(&mut self, kernel: KernelId, step: &Scripted, is_retrial: bool) {
         let is_struck = self.amendments.is_struck(step);
         if let Some(retry) = &step.retry {
             let input = match is_struck {
@@ -308,7 +312,7 @@ impl<'a> Stage<'a> {
             }
         }
         let mut turn = step.turn.clone();
-        if is_struck {
+        if is_struck || !is_retrial && self.amendments.is_put_off(step) {
             turn.ending = StepEnd::LeavesNothing(Box::new(revoked(REVOKED)));
         }
         let kernel = self.waiting.take_scripted(turn.step).unwrap_or(kernel);

@@ -109,7 +109,11 @@ impl Target {
         match claim.mode {
             Mode::Exclusive => self.after_all.first_free(claim.chain),
             _ if needed <= 0 => self.after_exclusive.first_free(claim.chain),
-            _ => self.credits[self.credits.partition_point(|it| it.0 < needed)].1,
+            // What is still lacking is credited by the same step, which has claims under its own name and under its request's.
+            _ => {
+                let enough = self.credits.get(self.credits.partition_point(|it| it.0 < needed));
+                enough.map_or(self.after_all.wave, |it| it.1)
+            }
         }
     }
 
@@ -167,4 +171,20 @@ fn a_debit_waits_only_for_the_credits_that_it_needs() {
     // Nobody knows what it has after an exclusive claim.
     let modes = [Mode::Change(5), Mode::Change(-5), Mode::Exclusive, Mode::Change(-6)];
     assert_eq!(waves_of(&modes), [0, 1, 2, 3]);
+}
+
+#[test]
+fn a_debit_that_counts_on_its_own_steps_credit_waits_for_all_before_it() {
+    let claim = |(place, amount)| Claim {
+        place,
+        chain: Unit::UNCHAINED,
+        target: 7,
+        mode: Mode::Change(amount),
+    };
+    let mut waves = Vec::new();
+    assign(2, &[(0, 1), (0, -10), (1, 1), (1, -10)].map(claim), |first_free| {
+        waves.push(first_free);
+        first_free
+    });
+    assert_eq!(waves, [0, 1]);
 }

@@ -130,8 +130,10 @@ pub enum Recalled {
     Number(u64),
     /// A part of a transaction ran this module, and its kernel took another release before the commit.
     Module(Hash),
-    /// Messages of this kind are acted on, though a redo otherwise leaves their work to turns.
+    /// Such things are acted on, though a redo otherwise leaves their work to turns and recalled choices.
     Heeded,
+    /// A workflow has had to wait for a change of its own amounts.
+    Wait,
 }
 
 impl Recalled {
@@ -139,4 +141,6 @@ impl Recalled {
     pub const CANCELS: u64 = 0;
     /// The same for the withdrawals of calls that have timed out.
     pub const WITHDRAWALS: u64 = 1;
+    /// The same for deadlines, once all has been redone that is known to have been decided.
+    pub const DEADLINES: u64 = 2;
 }

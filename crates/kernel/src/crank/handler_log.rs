@@ -352,6 +352,25 @@ impl Logging<'_, '_, '_> {
         answered
     }
 
+    /// Answers an ask that tries a change, and has that wait if it did at first. `which` tells it from the others of this run.
+    fn change(
+        &mut self,
+        which: u64,
+        question: &[u8],
+        answer: &mut Vec<u8>,
+        converted: &mut u64,
+    ) -> Result<u64, Halt> {
+        let (name, start) = (xxh3_64_with_seed(&which.to_le_bytes(), self.name), answer.len());
+        let has_waited = self.writer.crank.state.turns.recalled(name) == Some(&Recalled::Wait);
+        self.writer.crank.work.step.iter_mut().for_each(|step| step.waits_again = has_waited);
+        let answered = self.writer.answer_encoded(question, answer, converted);
+        self.writer.crank.work.step.iter_mut().for_each(|step| step.waits_again = false);
+        if let Some(Progress::Wait(_)) = answer.get(start..).and_then(decode::<Progress<'_>>) {
+            self.choices.push((name, Recalled::Wait));
+        }
+        answered
+    }
+
     fn next_name(&mut self) -> u64 {
         self.count += 1;
         self.name.wrapping_add(self.count)
@@ -384,6 +403,12 @@ impl Answers for Logging<'_, '_, '_> {
         let answered = match ask {
             _ if is_recalled => Ok(0),
             Some(Ask::SetTimer { .. }) => self.set_timer(question, answer, converted),
+            Some(Ask::Escrow(EscrowAsk::Change(..))) => {
+                self.change(self.count << 1, question, answer, converted)
+            }
+            Some(Ask::Escrow(EscrowAsk::Resume(call))) => {
+                self.change(u64::from(call.0) << 1 | 1, question, answer, converted)
+            }
             _ => self.writer.answer_encoded(question, answer, converted),
         };
         let answer = answer.get(start..).filter(|_| answered.is_ok()).unwrap_or_default();

@@ -37,6 +37,8 @@ pub(crate) struct Running {
     pub is_cancelled: bool,
     /// Whether it was kept from its task while a cancel is undecided. It may never be given back.
     pub is_kept_back: bool,
+    /// Whether the change that its handler is asking for first had to wait.
+    pub waits_again: bool,
 }
 
 /// A message that is a step.
@@ -63,6 +65,12 @@ impl State {
     #[inline(always)]
     pub fn minds_steps(&self) -> bool {
         self.restores.is_redoing || self.handler_log.is_some()
+    }
+
+    /// Whether deadlines go by this kernel's clock. A redo's funds come at other times, so it recalls the refusals instead.
+    #[inline(always)]
+    pub fn heeds_deadlines(&self) -> bool {
+        !self.restores.is_redoing || self.turns.recalled(Recalled::DEADLINES).is_some()
     }
 
     /// Later than all that has been logged here. There must be a log.
@@ -201,10 +209,17 @@ impl Crank<'_> {
         }
         let moment = self.state.handler_log.is_some().then(|| self.state.moment());
         let notices = self.work.notices.len();
-        let (name, (nothing_left, told, is_cancelled, is_kept_back)) =
+        let (name, (nothing_left, told, is_cancelled, is_kept_back, waits_again)) =
             (head.name, Default::default());
-        self.work.step =
-            Some(Box::new(Running { name, turn, nothing_left, told, is_cancelled, is_kept_back }));
+        self.work.step = Some(Box::new(Running {
+            name,
+            turn,
+            nothing_left,
+            told,
+            is_cancelled,
+            is_kept_back,
+            waits_again,
+        }));
         self.act_on(message)?;
         let values = self.values_of_step();
         let Running { nothing_left, is_cancelled, is_kept_back, .. } =
@@ -299,6 +314,12 @@ impl Crank<'_> {
         if record.tape.is_blank() {
             (record.terms.now, record.terms.seed) = values;
         }
+    }
+
+    /// Whether the change that is being asked for must wait, so that the rest of its handler runs in the same step as at first.
+    #[inline(always)]
+    pub fn waits_again(&self) -> bool {
+        self.work.step.as_ref().is_some_and(|it| it.waits_again)
     }
 
     #[inline(always)]

@@ -65,6 +65,13 @@ impl<'a, S: Store> Branch<'a, S> {
         self.save(&status, changes, &accounts, action == Action::Apply)
     }
 
+    /// Leaves some changes to the home, even if it has the rights.
+    pub fn decline(self, changes: &[Change<'_>]) -> AskHome {
+        let Ok(status) = self.open_status() else { return AskHome::default() };
+        let mut accounts: Accounts = changes.iter().map(|it| self.account(it.0)).collect();
+        self.ask_for_rights(changes, &mut accounts, &status)
+    }
+
     /// Ends a hold that was set aside under the given recovery, wherever it was taken, or writes nothing.
     ///
     /// That frees rights, which only a borrower may gain: the home would not know of them, and could refuse a change

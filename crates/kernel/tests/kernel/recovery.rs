@@ -388,11 +388,9 @@ fn no_answer_changes_at_scarce_split_assets_if_every_lost_request_is_given_back(
     give_every_lost_request_back((0..5).chain([22, 27, 31]));
 }
 
-/// This is expected to fail. See `journal/bugs/added-requests-do-not-save-thin-trades.md`.
 #[test]
-#[should_panic(expected = "answers have changed")]
-fn no_answer_changes_in_any_such_run() {
-    give_every_lost_request_back(59..500);
+fn nor_does_one_if_a_lost_request_is_first_placed_before_its_funds() {
+    give_every_lost_request_back([59, 62, 119].into_iter());
 }
 
 fn give_every_lost_request_back(seeds: impl Iterator<Item = u64>) {

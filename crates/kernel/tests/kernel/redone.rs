@@ -2,12 +2,12 @@
 
 use crank_kernel::{Answer, Batch, Command, Key, Query};
 use crank_redo::Surviving;
-use deals_actors::Op::{Apply, Near};
+use deals_actors::Op::{Apply, ApplyUntil, Near};
 use probe_actors::Step::*;
 use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, decode, encode};
-use crate::deals::firms;
+use crate::deals::{call, firms, name, transfer};
 use crate::fate::Fate;
 use crate::network::Weather::Calm;
 use crate::recovery::Logs;
@@ -360,6 +360,47 @@ fn a_transfer_whose_funds_are_lost_gives_up_at_its_deadline() {
     assert!(report.changed.len() == 1 && batches < 200, "{batches} batches: {report:?}");
     market.cluster = after;
     assert_eq!(market.amounts("cash"), [100, 101]);
+}
+
+/// It is either open at the cut, or admitted beyond that, since its kernel has heard from a third one's lost batch.
+#[test]
+fn late_funds_do_not_pay_a_change_whose_refusal_is_lost() {
+    let mut paid = Vec::new();
+    for (way, is_beyond_cut) in (0..4).flat_map(|way| [(way, false), (way, true)]) {
+        let (mut cluster, [ada, bob, payer, third]) = firms(3, [0, 0, 1, 2]);
+        let (due, of_third) = (cluster.time.0 + 1000, cluster.members[2].log.len());
+        cluster.deal(&third, &[deals_actors::Op::Send(bob.clone(), Vec::new())]);
+        cluster.drain();
+        let op = if way < 2 { ApplyUntil(-101, due) } else { transfer(&ada, &bob, 101, Some(due)) };
+        let ticket = cluster.start(&name(&ada), ["run", "work"][way % 2], &[op]);
+        cluster.drain();
+        let survive = cluster.members[0].log.len();
+        cluster.pass_time(3000);
+        cluster.wait(ticket);
+        cluster.deal(&payer, &[call(&ada, &[Apply(100)])]);
+        cluster.drain();
+        let mut logs = Logs::losing(&cluster, survive);
+        if is_beyond_cut {
+            logs.tail_mut(2).truncate(of_third);
+        }
+        let (mut after, report) = logs.recover();
+        assert_eq!(report.in_doubt.len(), 1, "{report:?}");
+        paid.extend((after.cash_of(&ada) != 200).then_some((way, is_beyond_cut)));
+    }
+    assert_eq!(paid, []);
+}
+
+#[test]
+fn a_step_may_debit_what_a_lost_step_of_its_request_credits() {
+    let (mut cluster, [rebates, shop, buyer]) = firms(2, [0, 1, 1]);
+    let survive = cluster.members[0].log.len();
+    let rebate = deals_actors::Op::Send(rebates, vec![call(&buyer, &[Apply(1)])]);
+    for cash in [10, 10, 10, 1000] {
+        cluster.begin_deal(&shop, &[call(&buyer, &[Apply(-cash)]), rebate.clone()]);
+        cluster.drain();
+    }
+    let (mut after, report) = Logs::losing(&cluster, survive).recover();
+    assert_eq!((after.cash_of(&buyer), report.changed.len()), (73, 0));
 }
 
 #[test]

@@ -6,11 +6,13 @@
 use std::collections::BTreeMap;
 
 use crank_kernel::{
-    Answer, Command, Fault, Incident, Kernel, KernelId, Moment, Outcome, Query, Release, Remedy,
+    Answer, Command, Decision, Fault, Incident, Kernel, KernelId, Moment, Outcome, Query, Release,
+    Remedy,
 };
 use rustc_hash::FxHashMap;
 
 use super::{Action, Entry, Place};
+use crate::by_key::ByKey;
 use crate::cut::Cut;
 use crate::first_run::Ran;
 
@@ -75,8 +77,11 @@ struct OpenParts(Vec<(Moment, Moment)>);
 
 impl OpenParts {
     fn of(cut: &Cut) -> Self {
-        let decisions = cut.all_beyond().flat_map(|ran| &ran.log.decisions);
-        let mut spans = Vec::from_iter(decisions.map(|it| (it.voted, it.moment)));
+        let decisions = || cut.all_beyond().flat_map(|ran| &ran.log.decisions);
+        // The step of a request that has moved stands where its own kernel's part is committed, which may be the last.
+        let last = ByKey::new(decisions().map(|it| (it.transaction, it.moment)).collect());
+        let span = |it: &Decision| Some((it.voted, *last.last(it.transaction)?));
+        let mut spans = Vec::from_iter(decisions().filter_map(span));
         spans.sort_unstable();
         (1..spans.len()).for_each(|nth| spans[nth].1 = spans[nth].1.max(spans[nth - 1].1));
         Self(spans)

@@ -119,10 +119,15 @@ impl Kernels {
     /// Has all act on cancels from now on.
     pub fn heed_cancels(&mut self) {
         if !std::mem::replace(&mut self.heed_cancels, true) {
-            let choices = vec![(Recalled::CANCELS, Recalled::Heeded)];
-            let input = Box::new(RecoveryInput::Recall { choices, last_numbers: [0; 2] });
-            self.members.iter_mut().for_each(|it| it.inbox.push(Input::Recovery(input.clone())));
+            self.heed(Recalled::CANCELS);
         }
+    }
+
+    /// The same for any such thing, by its name.
+    pub fn heed(&mut self, name: u64) {
+        let choices = vec![(name, Recalled::Heeded)];
+        let input = Box::new(RecoveryInput::Recall { choices, last_numbers: [0; 2] });
+        self.members.iter_mut().for_each(|it| it.inbox.push(Input::Recovery(input.clone())));
     }
 
     /// Gives every kernel the latest releases that any has.

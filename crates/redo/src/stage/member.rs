@@ -64,12 +64,14 @@ impl Member {
         }
         let refusals = refusals.iter().filter(|it| it.0 == id);
         let refusals = refusals.map(|it| (it.1, Recalled::Refusal));
-        // A handler of a split actor may now run at another of its parts, so every kernel recalls all refusals.
+        // A handler of a split actor may now run at another of its parts, so every kernel recalls all refusals and waits.
         let choices = cut.runs().iter().flat_map(|run| {
             let all = cut.beyond(run.id).iter().flat_map(|ran| &ran.log.choices);
             let is_own = run.id == id;
-            all.filter(move |it| is_own || matches!(it.1, Recalled::Refusal | Recalled::Late(_)))
-                .cloned()
+            all.filter(move |it| {
+                is_own || matches!(it.1, Recalled::Refusal | Recalled::Late(_) | Recalled::Wait)
+            })
+            .cloned()
         });
         // A withdrawal in a lost batch has left no step.
         let choices =

@@ -172,12 +172,17 @@ impl<'w, 'a, 'k> Part<'w, 'a, 'k> {
         since_ms: Option<u64>,
     ) -> Result<Progress<'l>, Halt> {
         let (changes, action) = (read_changes(list)?, action_of(kind));
+        let waits_again = self.store.writer().crank.waits_again();
         let recovery = match self.branch {
             Some(number) => {
                 self.store.writer().crank.work.effects.claims.note_change();
                 let branch = Branch::load(&mut self.store, number);
                 let recovery = branch.recovery();
-                if let Err(AskHome { wants }) = branch.attempt(action, &changes) {
+                let attempt = match waits_again {
+                    true => Err(branch.decline(&changes)),
+                    false => branch.attempt(action, &changes),
+                };
+                if let Err(AskHome { wants }) = attempt {
                     return self.ask_home(kind, list, wants, recovery);
                 }
                 recovery
@@ -188,6 +193,14 @@ impl<'w, 'a, 'k> Part<'w, 'a, 'k> {
                 let (recovery, waited_ms) = (home.recovery(), now_ms.saturating_sub(since_ms));
                 match home.attempt(Request { action, changes: &changes, wants: None, waited_ms }) {
                     Decision::Done => self.store.writer().crank.work.effects.claims.note_change(),
+                    Decision::Refused(_) if waits_again => {
+                        let (wait, since) =
+                            ((Wait::Sleep, Purpose::EscrowChange), crate::Time(since_ms));
+                        let call = self.store.writer().open_call(wait, Stamp::default(), None)?;
+                        self.store.wake_at_once(call);
+                        self.claims().add(list, Stage::Waiting { call, kind, since });
+                        return Ok(Progress::Wait(call));
+                    }
                     Decision::Refused(refusal) => {
                         self.check_refusal(refusal, &changes, false);
                         return Ok(progress_of(refusal));

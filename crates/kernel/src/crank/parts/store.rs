@@ -93,6 +93,11 @@ impl<'w, 'a, 'k> PartStore<'w, 'a, 'k> {
         self.put_value(WAITERS, &key, Some(&{ self.writer.crank.id }));
     }
 
+    /// Ends a wait of the running task as soon as it has begun.
+    pub fn wake_at_once(&mut self, call: CallId) {
+        self.post_wake((self.writer.task.id.0, call.0), self.writer.crank.id);
+    }
+
     /// Wakes all changes that wait for funds, as their actor is destroyed.
     pub fn wake_lines(&mut self) {
         let places =

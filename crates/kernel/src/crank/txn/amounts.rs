@@ -308,7 +308,7 @@ impl Writer<'_, '_> {
             && outlasts_deadline
             && deadline < self.crank.state.head.time
             && !self.crank.work.scope.run.is_repeat
-            && !self.crank.state.restores.is_redoing
+            && self.crank.state.heeds_deadlines()
         {
             manner.lines = Lines::LastTry(deadline);
         }
@@ -693,8 +693,9 @@ impl Part<'_, '_, '_> {
         let Crank { state, work, .. } = self.store().writer().crank;
         let (terms, birth) = (&work.scope.record.terms, manner.birth.unwrap_or_default());
         // One that is asked for after its deadline does not wait, and goes by the present.
-        let was_in_time = terms.began.time().0.min(birth.at_ms) < deadline.0;
-        let is_repeat = work.scope.run.is_repeat || state.restores.is_redoing;
+        let was_in_time = terms.began.time().0.min(birth.at_ms) < deadline.0
+            || state.restores.is_redoing && terms.now < deadline;
+        let is_repeat = work.scope.run.is_repeat || !state.heeds_deadlines();
         let applies = was_in_time && manner.outlasts_deadline && !is_repeat;
         // With no place it has never been short, unless word of that was lost. So it may only be slow, or have waited for another change.
         let has_waited = terms.lessons.in_line_since.is_some() && !manner.is_workflows;
@@ -709,8 +710,7 @@ impl Part<'_, '_, '_> {
         birth: Option<Birth>,
         deadline: Time,
     ) -> Option<Decision<'n>> {
-        // A redo's funds come at other times, and it recalls the refusals.
-        let looks_back = !self.store().writer().crank.state.restores.is_redoing;
+        let looks_back = self.store().writer().crank.state.heeds_deadlines();
         let Some((asset, shortage)) = self.side(changes, birth).shortage_at(deadline.0, looks_back)
         else {
             // It passes places that look short, so the credits that are on their way to those must come first.

@@ -90,7 +90,10 @@ impl Writer<'_, '_> {
         (deadline, is_strict): (Option<Deadline>, bool),
     ) -> Result<Outcome, Halt> {
         let (beginning, now) = (self.crank.beginning(), self.crank.work.scope.record.terms.now);
-        let strict = deadline.as_ref().filter(|_| is_strict);
+        let (strict, state) = (deadline.as_ref().filter(|_| is_strict), &*self.crank.state);
+        // One that was never decided is told the time of its admission, though it runs after all others.
+        let is_undecided = state.restores.is_redoing && state.heeds_deadlines();
+        let now = if is_undecided { now.max(state.head.time) } else { now };
         match strict {
             // What it has heard of a shortage may be stale, so it asks once more.
             Some(short @ Deadline { lacks: Some(_), .. }) if short.at <= now => {
