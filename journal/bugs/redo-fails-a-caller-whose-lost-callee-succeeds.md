@@ -1,13 +1,15 @@
-# A redo fails a caller whose lost callee now succeeds
+# A redo failed a caller whose lost callee now succeeded
 
-Found by an independent check of the recovery. **Open.**
+Found by an independent check of the recovery.
 
-**How it showed.** A workflow has a shop charge a card, sleeps, and calls the shop's `ship`. In a batch that is later lost, `ship` fails as sold out, and the workflow sends the refund. In the redo `ship` succeeds and books the sale, but the workflow still ends with "sold out", and stalls. The goods are shipped, and the charge is refunded.
+**How it showed.** A workflow has a shop charge a card, sleeps, and calls the shop's `ship`. In a batch that is later lost, `ship` fails as sold out, and the workflow sends the refund. In the redo `ship` succeeds and books the sale, but the workflow still ends with "sold out", and stalls. The goods are shipped, and the charge is refunded. A caller that had caught the failure was revoked instead.
 
-**Cause,** by reading. `repeat_ending` repeats a step's first ending whatever reply it now gets, and the lost callee runs as new work.
+**Cause.** `repeat_ending` repeats a step's first ending whatever reply it now gets, and the lost callee ran as new work.
 
-**So far** the request [is listed](task-of-an-answered-request-is-in-no-list.md) under `in_doubt`, and has an incident.
+**Fix.** The log keeps the failure that each step has heard. If one came from a lost batch and a pass does not bring it again, the next pass gives it to the callee without a run (`redo/src/stage/callees.rs`). That is the callee's first step after its request's previous trace, so all that survivors have seen of it is still made. It is done only after a pass, since a callee that fails again by itself does so more exactly.
 
-**To try.** If a surviving step has heard a lost callee fail, give the callee that failure without a run.
+**Cost.** One more pass, where it happens.
 
-**Test.** `a_lost_callee_does_not_succeed_beside_a_caller_that_fails_for_it` is expected to fail.
+**Limit.** If that callee had first stalled after lost steps, it may now just fail. Its request's answer then changes, and is listed.
+
+**Tests.** `a_lost_callee_does_not_succeed_beside_a_caller_that_fails_for_it` and `a_request_stands_though_its_lost_callee_would_not_fail_again`.
