@@ -70,20 +70,60 @@ fn chains_of_forwards_are_redone_just_as_they_ran() {
     check_drawn(Loss::Batches, 100, draw);
 }
 
-#[test]
-fn a_refusal_is_recalled_though_its_part_has_dropped_that_call_and_served_another() {
-    let story = Story::draw(10_179, &Feature::all(), None);
-    recover(&App::build(), &story, (Loss::Nothing, 10_179), false)
+fn check_story(story: &Story, seed: u64) {
+    recover(&App::build(), story, (Loss::Nothing, seed), false)
         .map_err(|it| it.to_string())
         .unwrap();
 }
 
+fn check_seed(seed: u64) {
+    check_story(&Story::draw(seed, &Feature::all(), None), seed);
+}
+
+#[test]
+fn a_refusal_is_recalled_though_its_part_has_dropped_that_call_and_served_another() {
+    check_seed(10_179);
+}
+
 #[test]
 fn a_workflows_change_waits_again_if_it_first_did() {
-    let story = Story::draw(11_056, &Feature::all(), None);
-    recover(&App::build(), &story, (Loss::Nothing, 11_056), false)
-        .map_err(|it| it.to_string())
-        .unwrap();
+    check_seed(11_056);
+}
+
+#[test]
+fn a_transaction_that_is_open_at_the_cut_passes_a_vat_that_was_paused_after_its_vote() {
+    check_seed(11_432);
+}
+
+#[test]
+fn a_pause_follows_a_moved_request_that_had_passed_its_vat() {
+    let story = "kernels 3
+        network 1070 storms
+        cell c6
+        cell c7
+        cell c8
+        cell c9
+        purse p6 81354
+        purse p7 3
+        at 61 r3 run c9 transfer leg p7 p6 29052
+        at 73 r5 run p6 plain c6 call c6
+        at 138 r8 run p6 transfer leg p6 p7 3 wait 3
+        at 140 pause c6 5
+        at 140 down 0 10
+        at 158 r10 run p6 transfer leg p7 p6 12711
+        at 198 r14 run p6 call c9 { call c9 { call c7 swap 2 } }
+        at 199 r15 run c8 try transfer leg p6 p7 19572 wait 23 call c9 { call c9 { set } transfer leg p6 p6 34098 }
+        at 262 deploy
+        at 345 down 2 60
+        at 388 r25 run p7 call c9 { set call c7 }
+        at 437 r27 run c7 call c9 { set }
+        at 509 deploy
+        at 556 down 1 12
+        at 605 down 1 29
+        at 708 deploy
+        at 781 r41 run p6 transfer leg p6 p7 2
+        at 867 pause c7 110";
+    check_story(&story.parse().unwrap(), 11_432);
 }
 
 /// This is expected to fail. See `journal/bugs/redo-revokes-one-in-a-thousand.md`.

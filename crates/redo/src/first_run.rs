@@ -63,6 +63,8 @@ pub struct Ran {
     pub moments: (Moment, Moment),
     /// How far the incidents that its commands name had been repaired before it.
     pub repairs: Vec<Repairs>,
+    /// Its orders to pause and resume vats.
+    pub pauses: Vec<Command>,
     /// The requests that are being cancelled after it.
     cancels: Vec<RequestId>,
     /// Whether an earlier recovery has written it, and the next too.
@@ -125,6 +127,8 @@ impl FirstRun {
             let (time, moments) = (kernel.mark().time, (start, kernel.moment(batch.time)));
             let (mut log, mut observed) = (kernel.handler_log().take(), Observed::default());
             observed.take_from(&mut log);
+            let commands = batch.inputs.iter().filter_map(Input::command);
+            let pauses = commands.filter(|it| matches!(it, Command::Pause(_) | Command::Resume(_)));
             batches.push(Ran {
                 index,
                 bytes: surviving.batch.clone(),
@@ -138,6 +142,7 @@ impl FirstRun {
                 observed,
                 moments,
                 repairs,
+                pauses: pauses.cloned().collect(),
                 cancels: kernel.open_cancels().map_err(fault)?,
                 is_amid_recovery,
             });

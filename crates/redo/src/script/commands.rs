@@ -6,8 +6,8 @@
 use std::collections::BTreeMap;
 
 use crank_kernel::{
-    Answer, Command, Decision, Fault, Incident, Kernel, KernelId, Moment, Outcome, Query, Release,
-    Remedy,
+    Answer, Command, Decision, Fault, Incident, Input, Kernel, KernelId, Moment, Outcome, Query,
+    Release, Remedy, Time,
 };
 use rustc_hash::FxHashMap;
 
@@ -51,6 +51,7 @@ impl Repairs {
 
 /// Gives commands their moments.
 pub fn place(mut commands: Vec<(Place, Entry)>, cut: &Cut) -> Vec<(Moment, Entry)> {
+    commands.extend(pauses_at_cut(cut));
     commands.sort_by_key(|(place, _)| *place);
     let (mut placed, mut paused, mut parts) = (Vec::new(), FxHashMap::default(), None);
     for (Place { mut moment, .. }, entry) in commands {
@@ -70,6 +71,42 @@ pub fn place(mut commands: Vec<(Place, Entry)>, cut: &Cut) -> Vec<(Moment, Entry
         placed.push((moment, entry));
     }
     placed
+}
+
+/// A transaction that is open at the cut begins anew. So a pause that has come after one's vote, and is in force at the cut, is
+/// lifted and ordered again.
+fn pauses_at_cut(cut: &Cut) -> Vec<(Place, Entry)> {
+    let ends = cut.runs().iter().map(|run| run.moment_after(cut.ends(run.id).cut));
+    let (start, mut orders) = (ends.min().unwrap_or_default(), Vec::new());
+    for run in cut.runs() {
+        let mut in_force = BTreeMap::new();
+        for ran in run.through(cut.ends(run.id).cut) {
+            for command in &ran.pauses {
+                match command {
+                    Command::Pause(vat) => {
+                        _ = in_force.entry(vat.id).or_insert((ran.moments.0, vat))
+                    }
+                    Command::Resume(vat) => _ = in_force.remove(&vat.id),
+                    _ => {}
+                }
+            }
+        }
+        let order = |moment, command| {
+            let (time, input) = (Time::default(), Box::new(Input::Command(command)));
+            (
+                Place { moment, time },
+                Entry { kernel: run.id, time, action: Action::Command(input, None) },
+            )
+        };
+        for (moment, vat) in in_force.into_values() {
+            let mut parts = cut.beyond(run.id).iter().flat_map(|ran| &ran.log.decisions);
+            if parts.any(|it| it.voted < moment) {
+                orders.push(order(start.min(moment), Command::Resume(vat.clone())));
+                orders.push(order(moment, Command::Pause(vat.clone())));
+            }
+        }
+    }
+    orders
 }
 
 /// When each part of a transaction voted, and when the last of all up to it was decided.
