@@ -32,38 +32,36 @@ Now a line keeps the time of its latest credit, and its own beginning counts as 
 If it does not, and the funds are there now, an `apply` or a `hold` fails with "the escrow cannot tell whether the funds were there". That ends a handler in Rust, and is thrown in TypeScript. It is no refusal, since existing modules know only `Short` and `Overflow`.
 
 So that this is rare, a waiter has a place at every asset that it needs, which claims nothing where it lacks nothing. One that is about to wait for a recall takes its places first, and claims what the home lacks.
+A transaction that waits takes such places for its first 32 earlier changes too.
 Every try names its deadline, and one that finds it passed at the home is a last try.
 
 | Option | Why not |
 |---|---|
-| The time of the latest credit in every account | Every trade would write eight more bytes for each account. A busy asset could still show nothing, and nor could one whose branches take credits |
 | Fail every last try that has no place | A funded change would fail whenever its first try crossed the deadline, or a later change of its transaction had to wait |
 | Sleep in the line during a recall | Later messages would pass a change that lacks nothing |
+
+A change with no place goes by the time of the latest credit, which every account keeps. A branch sends its own with the rights that it returns. We first left that out for its six bytes, and [four ways stayed open](bugs/late-funds-without-a-place.md).
+It cannot say how much has come, so at a busy asset such a change fails as late.
 
 A place whose change the home has never let through has ended at its deadline, whenever its root says so. So has a transfer's that was not made.
 
 ## Costs
 
-- Two more rows for each place, one for each line, five more reads for each credit or debit of an asset with a line, and a time in each message that tries, joins or leaves. An asset with no line costs nothing more.
-- A last try that succeeds takes locks, and so runs once more. An `apply` or a `hold` that needs a recall makes one more attempt.
+- Two more rows for each place, one for each line, five more reads for each credit or debit of an asset with a line, and a time in each message that tries, joins or leaves. An asset with no line costs six bytes.
+- A last try that succeeds takes locks, and so runs once more. A change that needs a recall makes one more attempt.
 - While a change waits, the rights to all assets that it needs stay at the home, and not only to those that it lacks.
 - If many places share a deadline and only some are paid, a last try may read the departures of all older ones.
-- A change can fail as late though its funds came in time. That takes a place which was taken after the deadline, or has another deadline and a credit since this one; or no place, and a try that is over a second late.
+- A change can fail as late though its funds came in time. That takes a place which was taken after the deadline, or has another deadline and a credit since this one; or no place, and a credit since or a try that is over a second late; or a credit at a branch after the deadline.
 
 ## Limits
 
 A change that is first asked for after its deadline, in a transaction that began after that too, has one try on the present funds. That is meant.
 
-Late funds can still pay an `apply` or a `hold` in three ways. Each has a test in `cut_offs.rs` that is expected to fail, and so has the wrong blame below.
+Late funds can still pay an `apply` or a `hold` if a branch takes them after the deadline, while the order to merge is on its way. The pages of a merge have no dates.
+A deadline of `now + X` begins anew if each attempt names another payer or asset, since that is [another wait](bugs/deadline-never-comes-for-a-new-id.md). Both have a test at the end of `cut_offs.rs` that is expected to fail.
 
-- It has no place, and its try comes within a second after the deadline. It was then never found short, or word of that was lost.
-- It had its funds, and so took no place, while its transaction waited for a later change. Those funds are spent, and come back after its deadline.
-- A branch takes a credit after the deadline, before a recall reaches it. The home cannot date rights that come back.
-
-And a refusal can be untrue in two.
-
-- A transfer that is behind a place whose root's kernel is down is called `Late`, and names a healthy party. The home cannot know whether that place was cancelled in time, and it knows no actor to name for it.
-- An `apply` or a `hold` that the home has let through, and whose transaction then fails, keeps its claim until that failure. This has no test.
+An `apply` or a `hold` that the home has let through, and whose transaction then fails, keeps its claim until that failure. This has no test.
+A transfer that had its funds is `Late` if another wait of its transaction outlasts its deadline, and names its first party.
 
 A forced recovery looks back [only for changes whose outcome is lost](bugs/redo-pays-with-late-funds.md).
 While a place of format 7 is the oldest, the history gains a row for each busy millisecond.

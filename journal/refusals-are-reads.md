@@ -27,8 +27,8 @@ Two refusals without locks have two moments. To wait for both locks is exact, bu
 
 ## What is left
 
-All were found by reading, need a transaction that leaves nothing, and need an asset at which the refusal takes no lock. No test forces them.
+All were found by reading, need a transaction that leaves nothing, and need an asset at which the refusal takes no lock. Each has a test at the end of `refusal_order.rs` that is expected to fail.
 
 - A root without locks has run before the last refusal and after it, with the same calls and the same ending. If others have changed what it reads and have changed that back in between, it has not seen the moment of the refusal. Its locks would mend that, at the cost above.
 - Two such refusals, at assets with open credits, have each recurred. If funds have gone from one to the other and back between the asks, the two were never short together. `Locking::Always` would mend that, at the cost above.
-- A refusal is judged after its flush. A credit that is decided just after that, and whose `Commit` is slower than a whole later debit, is missed although that debit counts.
+- A refusal is judged after its flush. A credit that is decided just after that, and whose `Commit` is slower than a whole later debit, is missed although that debit counts. To ask again whenever a debit has come in between would never end at a busy asset.

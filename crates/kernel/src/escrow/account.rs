@@ -13,6 +13,10 @@ const STAY_HOME_MS: u64 = 100;
 /// would otherwise draw a grant, and leave none for the other branches.
 const ASK_AGAIN_MS: (u64, u64) = (100, 1600);
 
+/// The time of a credit takes six bytes, which last until the year 10889.
+const CREDITED_BYTES: usize = 6;
+const CREDITED_MS_MAX: u64 = (1 << (8 * CREDITED_BYTES)) - 1;
+
 /// One part's share in one asset.
 ///
 /// Ownership is apart from the right to spend. `owned` changes only when a change is made here, so the
@@ -43,6 +47,9 @@ pub(crate) struct Account {
     /// At the home: whether changes have a place in its [line](super::line).
     #[serde(skip_serializing_if = "is_default")]
     has_line: bool,
+    /// When the latest credit was decided that is among its rights, or 0 if that was in format 7.
+    #[serde(skip)]
+    credited_ms: u64,
 }
 
 /// What a closing branch hands over of an [`Account`].
@@ -125,6 +132,16 @@ impl Account {
     /// Makes a change.
     pub(super) fn add(&mut self, change: i64) {
         self.owned = self.owned.wrapping_add(change);
+    }
+
+    pub(super) fn credited_ms(&self) -> u64 {
+        self.credited_ms
+    }
+
+    /// Notes that there is more to spend since this time.
+    #[inline]
+    pub(super) fn note_credit(&mut self, at_ms: u64) {
+        self.credited_ms = self.credited_ms.max(at_ms.min(CREDITED_MS_MAX));
     }
 
     /// Sets aside what a change needs: the asset if it is negative, room if it is positive.
@@ -314,7 +331,10 @@ impl Account {
     /// The reverse of that.
     #[inline]
     pub(super) fn to_store_at_branch(self) -> Self {
-        if is_default(&Self { share: Share::UNLISTED, ..self }) { Self::default() } else { self }
+        // With nothing to spend, it has no credit to date.
+        let credited_ms = if self.share.spend() > 0 { self.credited_ms } else { 0 };
+        let is_new = is_default(&Self { share: Share::UNLISTED, credited_ms, ..self });
+        if is_new { Self::default() } else { self }
     }
 
     #[inline]
@@ -356,39 +376,58 @@ impl Account {
 
 /// # As it is stored
 ///
-/// A byte of flags and the three amounts, and then the share and the loans if there are any. A change leaves the length as it is.
+/// A byte of flags and the three amounts, then the share and the loans if there are any, and the time of a credit if there was one. A change leaves the length as it is.
 impl Account {
-    /// It fits one cache line, unless a merge of several pages has passed over it.
+    /// Without the time of a credit, and unless a merge of several pages has passed over it.
     pub const BYTES_USUAL: usize = 63;
-    const BYTES_MAX: usize = 67;
+    const BYTES_MAX: usize = 67 + CREDITED_BYTES;
     const BYTES_MIN: usize = 25;
 
     #[inline]
     pub fn write<'r>(&self, row: &'r mut [u8; Self::BYTES_MAX]) -> &'r [u8] {
-        let Self { owned, outgoing, incoming, share, last_heard, loans, has_line } = self;
+        let end = self.write_without_time(row);
+        if self.credited_ms == 0 {
+            return &row[..end];
+        }
+        row[0] |= 16;
+        row[end..][..CREDITED_BYTES]
+            .copy_from_slice(&self.credited_ms.to_le_bytes()[..CREDITED_BYTES]);
+        &row[..end + CREDITED_BYTES]
+    }
+
+    /// Gives the number of bytes.
+    #[inline]
+    fn write_without_time(&self, row: &mut [u8; Self::BYTES_MAX]) -> usize {
+        let Self { owned, outgoing, incoming, share, last_heard, loans, has_line, credited_ms: _ } =
+            self;
         row[0] = u8::from(*has_line) << 3 | (*last_heard as u8) << 1 | u8::from(loans.has_waiters);
         row[1..9].copy_from_slice(&owned.to_le_bytes());
         row[9..17].copy_from_slice(&outgoing.to_le_bytes());
         row[17..25].copy_from_slice(&incoming.to_le_bytes());
         if is_default(share) && is_default(loans) {
-            return &row[..Self::BYTES_MIN];
+            return Self::BYTES_MIN;
         }
         row[25..27].copy_from_slice(&share.0.to_le_bytes());
         if is_default(loans) {
-            return &row[..27];
+            return 27;
         }
         row[27..35].copy_from_slice(&loans.generation.to_le_bytes());
         row[35..43].copy_from_slice(&loans.borrowers.to_le_bytes());
         row[43..47].copy_from_slice(&loans.awaited.to_le_bytes());
         row[47..55].copy_from_slice(&loans.until_ms.to_le_bytes());
         row[55..63].copy_from_slice(&loans.large_change.to_le_bytes());
-        row[63..].copy_from_slice(&loans.absorbed_at.to_le_bytes());
-        if loans.absorbed_at == 0 { &row[..Self::BYTES_USUAL] } else { row }
+        row[63..67].copy_from_slice(&loans.absorbed_at.to_le_bytes());
+        if loans.absorbed_at == 0 { Self::BYTES_USUAL } else { 67 }
     }
 
     #[inline]
     pub fn read(mut row: &[u8]) -> Option<Self> {
-        let [flags] = take(&mut row)?;
+        let ([flags], mut credited) = (take(&mut row)?, [0; 8]);
+        if flags & 16 != 0 {
+            let (rest, time) = row.split_last_chunk::<CREDITED_BYTES>()?;
+            credited[..CREDITED_BYTES].copy_from_slice(time);
+            row = rest;
+        }
         let owned = i64::from_le_bytes(take(&mut row)?);
         let outgoing = i64::from_le_bytes(take(&mut row)?);
         let incoming = i64::from_le_bytes(take(&mut row)?);
@@ -407,7 +446,8 @@ impl Account {
         };
         let last_heard =
             *[Word::Nothing, Word::Grant, Word::Recall].get(usize::from(flags >> 1 & 3))?;
-        Some(Self { owned, outgoing, incoming, share, last_heard, loans, has_line: flags & 8 != 0 })
+        let (has_line, credited_ms) = (flags & 8 != 0, u64::from_le_bytes(credited));
+        Some(Self { owned, outgoing, incoming, share, last_heard, loans, has_line, credited_ms })
     }
 }
 
@@ -489,6 +529,8 @@ fn an_account_is_read_as_it_was_written() {
     let merged = Account { loans: Loans { absorbed_at: 9, ..loans }, has_line: true, ..plain };
     let lent = Account { share: Share::lent(9), last_heard: Word::Recall, ..plain };
     for account in [plain, lent, merged, Account { loans, ..plain }, Account { loans, ..lent }] {
-        assert_eq!(Account::read(account.write(&mut [0; _])), Some(account));
+        for account in [account, Account { credited_ms: CREDITED_MS_MAX - 1, ..account }] {
+            assert_eq!(Account::read(account.write(&mut [0; _])), Some(account));
+        }
     }
 }

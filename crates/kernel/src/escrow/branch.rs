@@ -59,6 +59,9 @@ impl<'a, S: Store> Branch<'a, S> {
                 Action::Apply => account.add(*change),
                 Action::Hold | Action::Reserve => account.hold(*change),
             }
+            if action == Action::Apply && *change > 0 {
+                account.note_credit(self.store.decided_ms());
+            }
         }
         status.changes = status.changes.saturating_add(1);
         status.holds += i64::from(action == Action::Hold);
@@ -87,7 +90,12 @@ impl<'a, S: Store> Branch<'a, S> {
         if status.recovery != recovery || !accounts.iter().all(|it| it.is_borrower(&status)) {
             return Err(AskHome::default());
         }
-        changes.iter().zip(&mut accounts).for_each(|(it, account)| account.end_hold(it.1, commits));
+        for (&(_, change), account) in changes.iter().zip(&mut accounts) {
+            account.end_hold(change, commits);
+            if commits == (change > 0) {
+                account.note_credit(self.store.decided_ms());
+            }
+        }
         status.holds -= 1;
         self.save(&status, changes, &accounts, commits)
     }
@@ -98,6 +106,9 @@ impl<'a, S: Store> Branch<'a, S> {
     pub fn settle(mut self, asset: &str, reserved: [i64; 2], change: i64) {
         let mut account = self.account(asset);
         account.settle(reserved, change);
+        if change > 0 {
+            account.note_credit(self.store.decided_ms());
+        }
         if change != 0 && (account.owned() == 0 || account.owned() == change) {
             let ended = self.status.unwrap_or_default().ended;
             let bytes = self.name_bytes_after(ended, &[(asset, change)], &[account]);
@@ -160,8 +171,8 @@ impl<'a, S: Store> Branch<'a, S> {
                 shares.into_iter().for_each(|(asset, rights)| self.borrow(&asset, rights));
             }
             Message::Recall { generation, asset } => {
-                let rights = self.give_back(&asset).unwrap_or_default();
-                self.store.send_home(&Message::Return { generation, asset, rights });
+                let (rights, credited_ms) = self.give_back(&asset).unwrap_or_default();
+                self.store.send_home(&Message::Return { generation, asset, rights, credited_ms });
             }
             Message::Count { generation } => {
                 let Some(status) = self.status else { return };
@@ -196,8 +207,8 @@ impl<'a, S: Store> Branch<'a, S> {
         self.set_account(asset, &account);
     }
 
-    /// Takes all free rights to an asset out of this branch. One that is gone has none.
-    fn give_back(&mut self, asset: &str) -> Option<Rights> {
+    /// Takes all free rights to an asset out of this branch, and gives them with the time of its latest credit. One that is gone has none.
+    fn give_back(&mut self, asset: &str) -> Option<(Rights, u64)> {
         let (status, mut account) = (&self.status?, self.account(asset));
         // Its share has gone home with its account, or will with the last page.
         if status.stage == Stage::Moving && account.to_store_at_branch() == Account::default() {
@@ -205,7 +216,7 @@ impl<'a, S: Store> Branch<'a, S> {
         }
         let rights = account.is_borrower(status).then(|| account.give_back(status))?;
         self.set_account(asset, &account);
-        Some(rights)
+        Some((rights, account.credited_ms()))
     }
 
     fn open_status(&self) -> Result<Status, AskHome> {

@@ -27,8 +27,8 @@ pub(crate) enum Shortage {
     BehindOthers,
     /// It is covered if the debits of open transactions fail.
     BehindDebits,
-    /// Branches have rights, and the home has enough only with what came late. It must wait for more than this.
-    BehindRecall(i64),
+    /// Branches have rights, and the home has enough only with what came late, or without the older places.
+    BehindRecall,
 }
 
 /// That rule for one asset, for the length of one step.
@@ -46,9 +46,7 @@ impl<'a, S: Store> CutOff<'a, S> {
 
     /// Decides a last try, at a home that has all rights. Unless it `looks_back`, only the present counts.
     pub fn shortage(&mut self, claim: Claim, looks_back: bool) -> Option<Shortage> {
-        let is_paid = |it: &mut Self, amount| {
-            it.covers(claim, amount) && (!looks_back || it.covered(claim, amount))
-        };
+        let is_paid = |it: &mut Self, amount| it.pays(claim, amount, looks_back);
         let free = self.free.into();
         if is_paid(self, free) {
             return None;
@@ -69,11 +67,9 @@ impl<'a, S: Store> CutOff<'a, S> {
         }
     }
 
-    /// The same while rights are on their way back.
-    pub fn shortage_during_recall(&mut self, claim: Claim) -> Option<Shortage> {
-        let Gains { funds, departed } = self.gains(claim);
-        let rests_on_late = (funds > 0 || departed > 0) && !self.covered(claim, self.free.into());
-        rests_on_late.then_some(Shortage::BehindRecall(self.free))
+    /// The same while rights are on their way back. Nobody can tell yet whether an older place was short.
+    pub fn shortage_during_recall(&mut self, claim: Claim, looks_back: bool) -> Option<Shortage> {
+        (!self.pays(claim, self.free.into(), looks_back)).then_some(Shortage::BehindRecall)
     }
 
     /// When the claim of a place has ended whose transaction has done so at this time. If it was short at its deadline, or has not been
@@ -108,6 +104,10 @@ impl<'a, S: Store> CutOff<'a, S> {
             }
         }
         total_of(&lapsed)
+    }
+
+    fn pays(&mut self, claim: Claim, amount: i128, looks_back: bool) -> bool {
+        self.covers(claim, amount) && (!looks_back || self.covered(claim, amount))
     }
 
     fn covers(&mut self, claim: Claim, amount: i128) -> bool {

@@ -17,7 +17,7 @@ pub(crate) enum Table {
     Totals,
     /// By period and place: what it needed.
     Departures,
-    /// Its only row is the time of the latest credit, or that at which the line began.
+    /// The time of the latest credit, or that at which the line began. Then that of the latest whose amount is unknown.
     LastCredit,
     /// By place whose change has been let through: until when that may commit, if that is after its deadline.
     Granted,
@@ -28,6 +28,9 @@ pub(crate) type Key = [u64; 4];
 /// The second word of a key in [`Table::Totals`].
 const FUNDS: u64 = 0;
 const DEPARTED: u64 = 1;
+
+/// The second row of [`Table::LastCredit`].
+const UNKNOWN_CREDIT: Key = [1, 0, 0, 0];
 
 /// The row of a deadline: whether its period has every credit since.
 const COMPLETE: i128 = 0;
@@ -66,15 +69,31 @@ impl<'a, S: Store> History<'a, S> {
     pub fn reaches(&self, deadline_ms: u64) -> bool {
         let rows = self.store.history(self.asset, Table::Deadlines, [!deadline_ms, 0, 0, 0]);
         let mut same = rows.take_while(|it| it.0[0] == !deadline_ms).take(STEP_ROWS_MAX);
-        self.last_credit_ms() < deadline_ms
+        let has_all_of_home = self.last_credit_ms() < deadline_ms
             || same.any(|it| it.1 == COMPLETE)
-            || self.lacks_deadlines()
+            || self.lacks_deadlines();
+        has_all_of_home && self.get(Table::LastCredit, UNKNOWN_CREDIT) < deadline_ms.max(1).into()
+    }
+
+    /// Notes that rights have come back from a branch which has taken a credit at this time.
+    pub fn note_unknown_credit(&mut self, at_ms: u64) {
+        if i128::from(at_ms) > self.get(Table::LastCredit, UNKNOWN_CREDIT) {
+            self.store.set_history(
+                self.asset,
+                Table::LastCredit,
+                UNKNOWN_CREDIT,
+                Some(at_ms.into()),
+            );
+        }
     }
 
     /// Follows the beginning or the end of the line. Any credit may have come just before it began.
     pub fn note_line(&mut self, exists: bool) {
         let row = exists.then(|| self.store.now_ms().into());
         self.store.set_history(self.asset, Table::LastCredit, Key::default(), row);
+        if !exists && self.get(Table::LastCredit, UNKNOWN_CREDIT) != 0 {
+            self.store.set_history(self.asset, Table::LastCredit, UNKNOWN_CREDIT, None);
+        }
     }
 
     /// Notes that the change of a place has been let through, and may commit until this time.

@@ -19,6 +19,9 @@ const TOP_UP_ROOM_MIN: i64 = 1 << 40;
 /// could otherwise be lent out each time before the last has come.
 const STAY_MS_MAX: u64 = 30_000;
 
+/// What a change waits for that the home could make, were it not for the asset's line.
+pub(super) const ALL_RIGHTS: i64 = -i64::MAX;
+
 /// The home, for the length of one step.
 pub(crate) struct Home<'a, S> {
     store: &'a mut S,
@@ -153,6 +156,17 @@ impl<'a, S: Store> Home<'a, S> {
         self.save(asset, &mut account, change);
     }
 
+    /// Reserves so much more of an asset, or less. It wakes nobody, since the same step takes that back.
+    pub fn shift_reserved(&mut self, asset: &str, amount: i64) {
+        let mut account = self.account(asset);
+        if amount > 0 {
+            account.hold(-amount)
+        } else {
+            account.end_hold(amount, false)
+        }
+        self.store.set_account(asset, &account.to_store(&self.status));
+    }
+
     /// Counts what a transaction has reserved as an open hold, which a workflow is to end.
     pub fn open_hold(&mut self) {
         self.status.holds += 1;
@@ -185,10 +199,11 @@ impl<'a, S: Store> Home<'a, S> {
     /// Acts on a one-way message from a branch or a timer.
     pub fn receive(mut self, message: Message) {
         match message {
-            Message::Return { generation, asset, rights } => {
-                let mut account = self.account(&asset);
-                account.take_back(generation, rights);
-                self.save(&asset, &mut account, 0);
+            Message::Return { generation, asset, rights, credited_ms } => {
+                self.take_back(generation, &asset, rights, credited_ms)
+            }
+            Message::ReturnAsInFormat7 { generation, asset, rights } => {
+                self.take_back(generation, &asset, rights, 0)
             }
             Message::Absorb { accounts, holds } => {
                 let count = accounts.len();
@@ -214,6 +229,21 @@ impl<'a, S: Store> Home<'a, S> {
         }
     }
 
+    /// Any of these rights may be from a credit that their branch took at that time.
+    fn take_back(&mut self, generation: u64, asset: &str, rights: Rights, credited_ms: u64) {
+        let mut account = self.account(asset);
+        account.take_back(generation, rights);
+        if rights.spend > 0 {
+            // The branch's clock may be ahead.
+            let credited_ms = credited_ms.min(self.store.now_ms());
+            account.note_credit(credited_ms);
+            if account.has_line() {
+                History::new(self.store, asset).note_unknown_credit(credited_ms);
+            }
+        }
+        self.save(asset, &mut account, 0);
+    }
+
     /// Its splitting and merging.
     pub fn lifecycle(self) -> Lifecycle<'a, S> {
         Lifecycle::new(self.store, self.status, self.split_above)
@@ -221,8 +251,13 @@ impl<'a, S: Store> Home<'a, S> {
 
     /// How much is free of an asset that has a line, if that is known.
     pub(super) fn free_for_line(&self, asset: &str) -> Option<i64> {
+        self.funds_of_line(asset).filter(|it| it.1).map(|it| it.0)
+    }
+
+    /// How much of such an asset is free here, and whether no branch can have more.
+    pub(super) fn funds_of_line(&self, asset: &str) -> Option<(i64, bool)> {
         let account = self.account(asset);
-        (account.has_line() && account.has_all_rights()).then(|| self.free(&account))
+        account.has_line().then(|| (self.free(&account), account.has_all_rights()))
     }
 
     /// How much of an asset is free here, whatever branches have.
@@ -255,6 +290,9 @@ impl<'a, S: Store> Home<'a, S> {
         if has_line != account.has_line() {
             History::new(self.store, asset).note_line(has_line);
         }
+        if !has_line && account.has_waiters() {
+            self.wake_those_behind(asset);
+        }
         account.set_has_line(has_line);
         self.save(asset, &mut account, 0);
     }
@@ -272,6 +310,9 @@ impl<'a, S: Store> Home<'a, S> {
     /// The actor as a whole has gained so much to spend, and for good.
     #[inline]
     fn save(&mut self, asset: &str, account: &mut Account, gain: i64) {
+        if gain > 0 {
+            account.note_credit(self.store.decided_ms());
+        }
         if account.has_waiters() {
             self.wake(asset, account);
         }
@@ -292,6 +333,16 @@ impl<'a, S: Store> Home<'a, S> {
             line.settle_doubts(free);
         }
         line.wake(free);
+        if account.has_waiters() && line.covers_oldest(free) {
+            self.wake_those_behind(asset);
+        }
+    }
+
+    /// Wakes those that wait for [all rights](ALL_RIGHTS). To wait again writes nothing by [`Self::save`], so they do not wake each other.
+    fn wake_those_behind(&mut self, asset: &str) {
+        while let Some(ticket) = self.store.waiter_for(asset, ALL_RIGHTS) {
+            self.store.wake(asset, ALL_RIGHTS, ticket);
+        }
     }
 
     /// Wakes as many changes as the rights suffice for, or all once no more rights can come.

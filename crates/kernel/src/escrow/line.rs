@@ -74,6 +74,13 @@ impl<'a, S: Store> Line<'a, S> {
         left.is_some_and(|left| self.leaves_enough(birth, 0, left.try_into().unwrap_or(i64::MAX)))
     }
 
+    /// Whether this amount is enough for the oldest place that is due and needs anything, or there is none.
+    pub fn covers_oldest(&self, free: i64) -> bool {
+        let due = self.store.places(self.asset, Turn::Due, Birth::default());
+        let oldest = due.take(STEP_ROWS_MAX).find(|it| it.1 > 0);
+        oldest.is_none_or(|it| i128::from(it.1) <= free.into())
+    }
+
     /// The places that `allows` goes by: the older ones that are due, and the first that is asleep if that is older.
     pub fn places_before(&self, birth: Birth) -> Vec<Birth> {
         let due = self.store.places(self.asset, Turn::Due, Birth::default());

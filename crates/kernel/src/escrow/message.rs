@@ -141,8 +141,8 @@ pub(crate) enum Message {
         generation: u64,
         asset: String,
     },
-    /// To the home: the answer to that.
-    Return {
+    /// To the home: what format 7 has for `Return`.
+    ReturnAsInFormat7 {
         generation: u64,
         asset: String,
         rights: Rights,
@@ -197,6 +197,13 @@ pub(crate) enum Message {
 
     /// To the home, from itself: a transaction that has asked for a split has committed.
     Split,
+    /// To the home: the answer to a recall, with the time of the branch's latest credit.
+    Return {
+        generation: u64,
+        asset: String,
+        rights: Rights,
+        credited_ms: u64,
+    },
 }
 
 impl<Name: std::fmt::Display> std::fmt::Display for Refusal<Name> {

@@ -2,9 +2,9 @@
 
 use super::cut_off::{Claim, CutOff, Shortage};
 use super::history::History;
-use super::home::{Decision, Home};
+use super::home::{ALL_RIGHTS, Decision, Home};
 use super::line::{Birth, Line, Turn};
-use super::message::Change;
+use super::message::{Change, Refusal};
 use super::store::Store;
 
 /// A side, for the length of one step.
@@ -26,18 +26,29 @@ impl<'a, 'n, S: Store> Side<'a, 'n, S> {
         Self { store, split_above, changes, birth }
     }
 
-    /// An asset whose line does not leave it enough.
-    pub fn is_behind_others(&mut self) -> Option<&'n str> {
-        let (birth, changes) = (self.birth?, self.changes);
-        for &(asset, change) in changes.iter().filter(|it| it.1 < 0) {
-            if let Some(free) = self.home().free_for_line(asset)
-                && !Line::new(self.store, asset).allows(birth, change.unsigned_abs(), free)
+    /// Decides a try before its deadline, unless the lines let it through.
+    pub fn yield_to_others(&mut self) -> Option<Decision<'n>> {
+        match self.find_others_ahead()? {
+            (asset, true) => Some(Decision::Refused(Refusal::Short(asset))),
+            (asset, false) => self.lacks_nothing().then(|| self.await_rights(asset)),
+        }
+    }
+
+    /// An asset whose line does not leave it enough of what the home has, and whether that is all there is.
+    fn find_others_ahead(&mut self) -> Option<(&'n str, bool)> {
+        let (birth, mut in_recall) = (self.birth?, None);
+        for (asset, need) in self.debits() {
+            if let Some((free, is_all)) = self.home().funds_of_line(asset)
+                && !Line::new(self.store, asset).allows(birth, need, free)
             {
-                self.store.note_refusal(asset);
-                return Some(asset);
+                if is_all {
+                    self.store.note_refusal(asset);
+                    return Some((asset, true));
+                }
+                in_recall.get_or_insert((asset, false));
             }
         }
-        None
+        in_recall
     }
 
     /// An asset that it cannot have now that this deadline has come, and why. Unless it `looks_back`, only the present counts.
@@ -57,19 +68,28 @@ impl<'a, 'n, S: Store> Side<'a, 'n, S> {
             let claim = Claim { birth, need, deadline_ms };
             let shortage = match self.home().free_for_line(asset) {
                 Some(free) => CutOff::new(self.store, asset, free).shortage(claim, looks_back),
-                None if looks_back => self.cut_off(asset).shortage_during_recall(claim),
-                None => None,
+                // What the home lacks it will wait for, or be refused, in any case.
+                None if !self.lacks_nothing() => None,
+                None => self.cut_off(asset).shortage_during_recall(claim, looks_back),
             };
             Some((asset, shortage?))
         })
     }
 
     /// Whether the home has all that it needs, and cannot show that this was there by the deadline. Unless it `needs_places`,
-    /// the present counts for an asset where it has none.
+    /// the time of the latest credit will do for an asset where it has none.
     pub fn is_late(&mut self, deadline_ms: u64, needs_places: bool) -> bool {
-        self.debits()
-            .any(|(asset, _)| !self.knows_funds(asset, deadline_ms).unwrap_or(!needs_places))
-            && self.changes.iter().all(|it| self.home().lack(*it).is_none())
+        let mut debits = self.debits();
+        let is_unknown = |(asset, _)| match self.knows_funds(asset, deadline_ms) {
+            Some(is_known) => !is_known,
+            None => needs_places || self.store.account(asset).credited_ms() >= deadline_ms,
+        };
+        debits.any(is_unknown) && self.lacks_nothing()
+    }
+
+    /// Whether the home has the rights to all its changes, if no place counts.
+    fn lacks_nothing(&mut self) -> bool {
+        self.changes.iter().all(|it| self.home().lack(*it).is_none())
     }
 
     /// Whether it has a place for an asset, from which the home knows of this deadline.
@@ -89,9 +109,13 @@ impl<'a, 'n, S: Store> Side<'a, 'n, S> {
         }
     }
 
-    /// Has it wait until the home has more of an asset than this, or all rights.
-    pub fn await_rights(&mut self, asset: &'n str, free: i64) -> Decision<'n> {
-        self.home().probe((asset, -free.saturating_add(1)), 0)
+    /// Has it wait until the home has all rights to an asset, or the line may have moved.
+    pub fn await_rights(&mut self, asset: &'n str) -> Decision<'n> {
+        let free = self.home().free_here(asset);
+        match self.home().probe((asset, -free.saturating_add(1)), 0) {
+            Decision::Wait(Some(_)) => Decision::Wait(Some((asset, ALL_RIGHTS))),
+            decision => decision,
+        }
     }
 
     /// The older places that keep it from an asset.
@@ -102,7 +126,8 @@ impl<'a, 'n, S: Store> Side<'a, 'n, S> {
     /// Claims each asset that it lacks, and says whether there is any. A root of format 7 names no deadline.
     pub fn join_lines(&mut self, deadline_ms: Option<u64>) -> bool {
         deadline_ms.inspect(|it| self.keep_history(*it));
-        let (changes, is_behind) = (self.changes, self.is_behind_others());
+        let changes = self.changes;
+        let is_behind = self.find_others_ahead().filter(|it| it.1).map(|it| it.0);
         let lacks = |change: &&Change<'n>| self.home().probe(**change, 0) != Decision::Done;
         let short = is_behind.or_else(|| Some(changes.iter().find(lacks)?.0));
         if let Some(asset) = short {
@@ -112,13 +137,14 @@ impl<'a, 'n, S: Store> Side<'a, 'n, S> {
         short.is_some()
     }
 
-    /// Precedes a wait for a recall. It claims what the home lacks, and needs no wake.
+    /// Precedes a wait for a recall. It claims what the home lacks for it and the older places, and needs no wake.
     pub fn announce(&mut self, deadline_ms: u64) {
         let Some(birth) = self.birth else { return };
         self.keep_history(deadline_ms);
-        for &(asset, change) in self.changes.iter().filter(|it| it.1 < 0) {
-            if self.home().lack((asset, change)).is_some() {
-                Line::new(self.store, asset).set(birth, change.unsigned_abs(), Some(Turn::Due));
+        for (asset, need) in self.debits() {
+            let free = self.home().free_here(asset);
+            if !Line::new(self.store, asset).allows(birth, need, free) {
+                Line::new(self.store, asset).set(birth, need, Some(Turn::Due));
                 self.home().review_line(asset);
             }
         }
@@ -126,7 +152,7 @@ impl<'a, 'n, S: Store> Side<'a, 'n, S> {
 
     /// Has the history of each asset that it needs kept from this deadline on, by a place that claims nothing.
     /// Rights that branches have are recalled, since the home does not see their credits.
-    fn keep_history(&mut self, deadline_ms: u64) {
+    pub fn keep_history(&mut self, deadline_ms: u64) {
         let Some(birth) = self.birth else { return };
         for (asset, _) in self.debits() {
             if self.has_place(asset) {
@@ -144,8 +170,7 @@ impl<'a, 'n, S: Store> Side<'a, 'n, S> {
             Line::new(self.store, asset).set(birth, 0, Some(Turn::Due));
             self.home().review_line(asset);
             if self.home().free_for_line(asset).is_none() {
-                let free = self.home().free_here(asset);
-                self.await_rights(asset, free);
+                self.await_rights(asset);
             }
         }
     }

@@ -75,7 +75,9 @@ pub(crate) trait Store {
 
     /// The smallest of the changes that wait to add to an asset, or of those that wait to take from it.
     fn first_waiter(&self, asset: &str, adds: bool) -> Option<(i64, Ticket)>;
-    /// Has that one try again. Says whether it was still there to do so.
+    /// One of those that wait for just this change.
+    fn waiter_for(&self, asset: &str, change: i64) -> Option<Ticket>;
+    /// Has a waiter try again. Says whether it was still there to do so.
     fn wake(&mut self, asset: &str, change: i64, ticket: Ticket) -> bool;
     /// Wakes all that wait, for whatever reason.
     fn wake_all(&mut self);

@@ -175,6 +175,8 @@ pub(crate) struct Thread {
     pub refusals: Refusals,
     /// The locks that it takes to write even when it reads, as earlier attempts have taught it.
     pub rewrites: Names,
+    /// The first few `apply`s and `hold`s that have had their funds, with their deadlines. Those may pass if a later change waits.
+    pub funded: Vec<(Need, Time)>,
 }
 
 /// On which kernels handlers have read [the time](crate::crank::txn::time).
@@ -323,6 +325,17 @@ pub(crate) enum Move {
     Leave(Time),
     /// It is about to wait for a recall, which may last beyond this deadline.
     Announce(Time),
+    /// It has its funds here, but waits elsewhere, perhaps beyond this deadline.
+    Watch(Time),
+}
+
+/// What a root learns when a change must wait, apart from what that lacks.
+#[derive(Debug, Clone, Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Surroundings {
+    /// One of its parties on each kernel that has any.
+    pub parties: Vec<(KernelId, ActorId)>,
+    /// The changes that came before it, as in [`Thread::funded`].
+    pub funded: Vec<(Need, Time)>,
 }
 
 /// What a transaction waits behind when it can only let go: a vat that takes no messages, or code that its kernel lacks.
@@ -377,8 +390,8 @@ pub(crate) enum Setback {
     Crowded(VatId),
     /// It is to be decided at this vat's kernel.
     Moves(VatId),
-    /// It waits for funds or, if the deadline lacks nothing, only until the party knows of that deadline.
-    Short(Vec<Need>, Box<Deadline>),
+    /// What format 7 has for `Short`.
+    ShortAsInFormat7(Vec<Need>, Box<Deadline>),
     /// It has passed a transfer's deadline.
     Late(Box<Deadline>),
     /// It has passed a limit or was cancelled, and fails whole.
@@ -399,9 +412,19 @@ pub(crate) enum Setback {
     UnlockedRefusal(Locking),
     /// It writes what it has read under this lock before a call, and an older transaction has read that too.
     Rewrites(Names),
+    /// It waits for funds or, if the deadline lacks nothing, only until the party knows of that deadline.
+    Short(Vec<Need>, Box<Deadline>, Box<Surroundings>),
 }
 
 impl Setback {
+    /// The same in today's words, if format 7 has reported it.
+    pub fn renewed(self) -> Self {
+        match self {
+            Self::ShortAsInFormat7(needs, deadline) => Self::Short(needs, deadline, Box::default()),
+            other => other,
+        }
+    }
+
     /// Whether its root then waits to be woken, which may take long.
     pub fn puts_to_sleep(&self) -> bool {
         matches!(self, Self::Stuck(..) | Self::Behind(..) | Self::Short(..) | Self::StandsStill(_))
@@ -410,7 +433,7 @@ impl Setback {
     /// The deadline that its root is to keep.
     pub fn deadline(&self) -> Option<&Deadline> {
         match self {
-            Self::Short(_, deadline) | Self::Late(deadline) => Some(deadline),
+            Self::Short(_, deadline, _) | Self::Late(deadline) => Some(deadline),
             Self::Stuck(_, it) | Self::Behind(.., it) | Self::StandsStill(it) => it.as_deref(),
             _ => None,
         }
@@ -518,6 +541,9 @@ impl fmt::Display for TxnMessage<'_> {
             | Self::ChangePlaces(.., need, Move::Join(_) | Move::Announce(_)) => {
                 write!(out, "wait for funds at {}", need.party)
             }
+            Self::ChangePlaces(.., need, Move::Watch(_)) => {
+                write!(out, "note a deadline at {}", need.party)
+            }
             Self::ResumeLine(party, _) => write!(out, "go on with a line at {party}"),
             Self::LeaveLines(.., need) | Self::ChangePlaces(.., need, _) => {
                 write!(out, "wait no longer at {}", need.party)
@@ -545,7 +571,7 @@ impl fmt::Display for Setback {
             Self::Overloaded(_) => "too many wait for an actor that it needs",
             Self::Crowded(_) => "several wait for a lock that it needs",
             Self::Moves(_) => "it moves to the kernel of a crowded actor",
-            Self::Short(..) => "it waits for funds",
+            Self::Short(..) | Self::ShortAsInFormat7(..) => "it waits for funds",
             Self::Late(_) => "its deadline has passed",
             Self::Failed(failure) | Self::PartFailed(failure) => &failure.message,
             Self::StandsStill(_) => "it may be cancelled",

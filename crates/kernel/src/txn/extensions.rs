@@ -41,8 +41,11 @@ impl Extensions {
         if terms.now != Time::default() {
             self.latest = (terms.now, terms.seed);
         }
+        // An earlier attempt may have taken another path, and have read no time.
+        let is_ahead = |it: &Deadline| terms.now != Time::default() && terms.now < it.at;
         if let Some(name) = why.deadline().map(Deadline::name).filter(|_| may_use_time)
-            && terms.lessons.deadlines.iter().all(|it| it.name() != name)
+            && terms.lessons.deadlines.iter().all(|it| it.name() != name || is_ahead(it))
+            && self.unchecked.iter().all(|it| it.0 != name)
         {
             self.unchecked.push((name, self.latest));
         }

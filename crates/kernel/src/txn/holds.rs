@@ -8,7 +8,9 @@ use std::collections::BTreeMap;
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
+use crate::Time;
 use crate::actors::ActorName;
+use crate::collections::format_7;
 use crate::collections::name::Name;
 use crate::collections::prefetch::prefetch;
 
@@ -28,7 +30,13 @@ pub(crate) struct Holds {
     locked: Vec<ActorName>,
     /// The home at which they all count as one open hold. A commit leaves that to the workflow which has asked for it.
     left_at: Option<ActorName>,
+    /// The debits with a deadline that have been let through, in rising order.
+    #[serde(deserialize_with = "format_7::added")]
+    grants: Vec<Grant>,
 }
+
+/// A hold's number, the running sum to which a debit has brought it, and that debit's deadline.
+pub(crate) type Grant = (u32, i64, Time);
 
 /// Invariant: `lowest <= 0 <= highest`.
 #[derive(Debug, Clone, Copy, Default, Serialize, Deserialize)]
@@ -71,6 +79,7 @@ impl Holds {
     pub fn clear(&mut self) {
         self.all.clear();
         self.locked.clear();
+        self.grants.clear();
         (self.count, self.left_at) = (0, None);
         if !self.places.is_empty() {
             *self = Self::default();
@@ -108,6 +117,16 @@ impl Holds {
     pub fn iter(&self) -> impl Iterator<Item = (&ActorName, &str, Hold)> {
         let text = |name| str::from_utf8(Name::bytes(name)).unwrap_or_default();
         self.all.iter().map(move |(actor, asset, hold)| (actor, text(asset), *hold))
+    }
+
+    pub fn has_grant(&self, grant: Grant) -> bool {
+        self.grants.binary_search(&grant).is_ok()
+    }
+
+    pub fn add_grant(&mut self, grant: Grant) {
+        if let Err(place) = self.grants.binary_search(&grant) {
+            self.grants.insert(place, grant);
+        }
     }
 
     pub fn is_locked(&self, actor: &ActorName) -> bool {

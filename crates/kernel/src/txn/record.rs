@@ -111,6 +111,9 @@ pub(crate) struct Root {
     /// The locks that its attempts take to write even when they read.
     #[serde(deserialize_with = "format_7::added")]
     pub rewrites: Names,
+    /// Its last wait for funds, with one party on each kernel that has any.
+    #[serde(deserialize_with = "format_7::added")]
+    pub parties: Option<(u64, Vec<(KernelId, ActorId)>)>,
 }
 
 /// How a root makes one lane wait for another.
@@ -274,12 +277,19 @@ impl Record {
         matches!(self.wait, Wait::Wake).then_some((party, lacks.as_deref()?, *at))
     }
 
-    /// When it is to run again, even if nothing else has happened.
-    pub fn wakes_at(&self) -> Option<Time> {
+    /// When it is to run again, even if nothing else has happened. It has dealt with the deadlines up to `since`.
+    pub fn wakes_at(&self, since: Time) -> Option<Time> {
         match self.wait {
             Wait::Time(at) | Wait::Debits { until: at, .. } => Some(at),
             // It then gives up the claims of a wait that has ended.
-            Wait::Wake => self.root.as_ref()?.need_deadlines.iter().map(|it| it.1).min(),
+            Wait::Wake => self
+                .root
+                .as_ref()?
+                .need_deadlines
+                .iter()
+                .map(|it| it.1)
+                .filter(|it| *it > since)
+                .min(),
             _ => None,
         }
     }
@@ -412,6 +422,7 @@ impl Root {
             extensions: None,
             stamp: None,
             rewrites: Names::default(),
+            parties: None,
         }
     }
 
@@ -419,14 +430,40 @@ impl Root {
     pub fn add_need(&mut self, need: Need, deadline: Time) {
         self.need_deadlines.retain(|it| it.0 != need);
         self.need_deadlines.push((need.clone(), deadline));
+        self.add_places(need);
+    }
+
+    /// The same for places that claim nothing, and so last as long as it does.
+    pub fn add_places(&mut self, need: Need) {
         if !self.needs.contains(&need) {
             self.needs.push(need);
         }
     }
 
-    /// The needs whose deadlines have come since it last asked, with those.
-    pub fn take_ended_needs(&mut self, now: Time) -> Vec<(Need, Time)> {
-        self.need_deadlines.extract_if(.., |it| it.1 <= now).collect()
+    /// What is left of a deadline while a kernel is silent that no call waits for, such as the root of an older place.
+    ///
+    /// A last try is late only for its parties. Otherwise that kernel has yet to say whether one was short.
+    pub fn deadline_behind(
+        &self,
+        silent: KernelId,
+        deadline: Box<Deadline>,
+    ) -> Option<Box<Deadline>> {
+        match &self.parties {
+            Some((wait, parties)) if *wait == deadline.wait && deadline.last_try_ends.is_some() => {
+                let party = parties.iter().find(|it| it.0 == silent)?.1.clone();
+                Some(Box::new(Deadline { party, ..*deadline }))
+            }
+            _ => Some(deadline),
+        }
+    }
+
+    /// The needs whose deadlines have come since it last asked, with those, unless they are to stay.
+    pub fn take_ended_needs(
+        &mut self,
+        now: Time,
+        stays: impl Fn(&Need) -> bool,
+    ) -> Vec<(Need, Time)> {
+        self.need_deadlines.extract_if(.., |it| it.1 <= now && !stays(&it.0)).collect()
     }
 }
 

@@ -352,81 +352,285 @@ fn an_older_change_that_is_not_made_has_ended_at_its_deadline_though_it_was_cove
     }
 }
 
-// What follows is open. See `journal/cut-offs.md`.
+/// Asks for a debit in one of the ways that can wait. `deal` and `bob` are on the firm's kernel.
+fn debit(cluster: &mut Cluster, way: &str, ada: &str, cash: i64, due: u64) -> Ticket {
+    let [deal, bob] = ["deal", "bob"].map(|stem| cluster.id_on(0, "firm", stem));
+    for id in [&deal, &bob] {
+        let opened = cluster.start(&name(id), "open", &0);
+        cluster.wait(opened);
+    }
+    match way {
+        "call" => wait_in(cluster, &deal, "run", call(ada, &[ApplyUntil(-cash, due)])),
+        "transfer" => wait_in(cluster, &deal, "run", transfer(ada, &bob, cash as u64, Some(due))),
+        method => wait_in(cluster, ada, method, ApplyUntil(-cash, due)),
+    }
+}
+
+const APPLIES: [&str; 3] = ["work", "run", "call"];
 
 #[test]
-#[should_panic(expected = "it is not late")]
+fn a_younger_change_does_not_pass_one_that_waits_for_a_recall() {
+    for (way, young_ms) in APPLIES.into_iter().flat_map(|it| [(it, 300), (it, 0), (it, 9000)]) {
+        for (cash, words) in [(31, SHORT), (30, MADE)] {
+            let (mut cluster, [ada, _]) = firm_with_a_branch_away();
+            let start = cluster.time.0;
+            let old = debit(&mut cluster, way, &ada, 70, start + 1300);
+            let young = debit(&mut cluster, way, &ada, cash, start + young_ms);
+            (1..5).for_each(|second| pass(&mut cluster, start, 1100 * second));
+            cluster.network.cut_off = None;
+            assert_ends(&mut cluster, old, MADE);
+            cluster.time.0 += 9000;
+            assert_ends(&mut cluster, young, words);
+        }
+    }
+}
+
+#[test]
+fn nor_if_either_is_a_transfer() {
+    for ways in [["work", "transfer"], ["transfer", "work"], ["transfer", "transfer"]] {
+        for (cash, words) in [(31, SHORT), (30, MADE)] {
+            let (mut cluster, [ada, _]) = firm_with_a_branch_away();
+            let due = cluster.time.0 + 9000;
+            let old = debit(&mut cluster, ways[0], &ada, 70, due);
+            let young = debit(&mut cluster, ways[1], &ada, cash, due);
+            pass(&mut cluster, due - 7000, 0);
+            cluster.network.cut_off = None;
+            assert_ends(&mut cluster, old, MADE);
+            cluster.run_for(100);
+            cluster.time.0 = due;
+            assert_ends(&mut cluster, young, words);
+        }
+    }
+}
+
+#[test]
+fn those_behind_it_cost_nothing_while_they_wait_and_go_on_once_the_home_has_enough() {
+    for (way, is_overdue) in APPLIES.into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (mut cluster, [ada, _]) = firm_with_a_branch_away();
+        let due = cluster.time.0 + if is_overdue { 1000 } else { 60_000 };
+        let all = [70, 30, 20].map(|cash| debit(&mut cluster, way, &ada, cash, due));
+        for _ in 0..4 {
+            cluster.time.0 += 1100;
+            cluster.run_for(20);
+        }
+        let before = cluster.deliveries();
+        cluster.run_for(100);
+        assert_eq!(cluster.deliveries(), before, "somebody spins");
+        for (deposit, made) in [(25, 1), (35, 2), (15, 3)] {
+            cluster.deal(&ada, &[Apply(deposit)]);
+            cluster.run_for(50);
+            let ended = all.iter().filter(|it| !cluster.fate(**it).is_open()).count();
+            assert_eq!(ended, if is_overdue { 0 } else { made }, "by way of `{way}`");
+        }
+    }
+}
+
+#[test]
+fn late_funds_do_not_pay_behind_an_older_change_that_is_paid_after_its_deadline() {
+    for way in APPLIES {
+        for (older, outcomes) in [(90, [MADE, SHORT]), (150, [SHORT, MADE])] {
+            let (mut cluster, [ada, _]) = firm_with_a_branch_away();
+            let due = cluster.time.0 + 3000;
+            let both = [(older, due - 2000), (50, due)]
+                .map(|(cash, due)| debit(&mut cluster, way, &ada, cash, due));
+            pass(&mut cluster, due - 2000, 100);
+            pass(&mut cluster, due, 2000);
+            cluster.deal(&ada, &[Apply(100)]);
+            pass(&mut cluster, due, 4000);
+            cluster.network.cut_off = None;
+            both.into_iter().zip(outcomes).for_each(|it| assert_ends(&mut cluster, it.0, it.1));
+        }
+    }
+}
+
+#[test]
 fn a_first_try_that_arrives_just_after_its_deadline_is_not_paid_by_late_funds() {
     try_arrives_late(100);
 }
 
 #[test]
-#[should_panic(expected = "it was paid")]
-fn a_change_that_had_its_funds_while_a_later_one_waited_is_not_paid_by_late_funds() {
-    let (mut cluster, [ada, bob]) = firms(1, [0, 0]);
+fn but_it_is_paid_if_nothing_has_come_since() {
+    let (mut cluster, [ada, deal]) = firms(2, [0, 1]);
     let due = cluster.time.0 + 300;
-    let script = [ApplyUntil(-100, due), call(&bob, &[ApplyUntil(-150, due + 60_000)])];
-    let waiter = cluster.begin_deal(&ada, &script);
-    cluster.run_for(10);
-    cluster.deal(&ada, &[Apply(-100)]);
-    pass(&mut cluster, due, 5000);
-    cluster.deal(&ada, &[Apply(100)]);
-    cluster.deal(&bob, &[Apply(50)]);
-    cluster.wait(waiter);
-    assert_eq!(cluster.cash_of(&ada), 100, "it was paid");
+    cluster.network.stalled = Some((KernelId(1), KernelId(0)));
+    let waiter = wait_in(&mut cluster, &deal, "run", call(&ada, &[ApplyUntil(-140, due)]));
+    cluster.deal(&ada, &[Apply(50)]);
+    pass(&mut cluster, due, 100);
+    cluster.deal(&ada, &[Apply(-10)]);
+    cluster.free_links();
+    assert_ends(&mut cluster, waiter, MADE);
 }
 
 #[test]
-#[should_panic(expected = "it was paid")]
-fn a_late_credit_at_a_branch_that_has_not_heard_of_the_recall_does_not_count() {
+fn a_change_that_had_its_funds_while_a_later_one_waited_goes_by_those_at_its_deadline() {
+    for homes in [[0, 0, 0], [0, 1, 2]] {
+        for (spent, words) in [(100, SHORT), (0, MADE)] {
+            let (mut cluster, [ada, bob, deal]) = firms(3, homes);
+            let due = cluster.time.0 + 300;
+            let script = [(&ada, -100, due), (&bob, -150, due + 60_000)]
+                .map(|(id, cash, due)| call(id, &[ApplyUntil(cash, due)]));
+            let waiter = cluster.begin_deal(&deal, &script);
+            cluster.run_for(50);
+            cluster.deal(&ada, &[Apply(-spent)]);
+            pass(&mut cluster, due, 5000);
+            cluster.deal(&ada, &[Apply(100)]);
+            cluster.deal(&bob, &[Apply(50)]);
+            assert_ends(&mut cluster, waiter, words);
+            assert_eq!(cluster.cash_of(&ada), 100);
+        }
+    }
+}
+
+#[test]
+fn a_credit_at_a_branch_that_has_not_heard_of_the_recall_counts_only_if_it_is_in_time() {
+    for (method, is_in_time) in ["run", "work"].into_iter().flat_map(|it| [(it, false), (it, true)])
+    {
+        let (mut cluster, [ada, deal]) = firm_with_a_branch_away();
+        let due = cluster.time.0 + 300;
+        let waiter = wait_in(&mut cluster, &ada, method, ApplyUntil(-150, due));
+        (!is_in_time).then(|| pass(&mut cluster, due, 100));
+        cluster.deal(&deal, &[Near(ada.clone(), vec![Apply(50)])]);
+        pass(&mut cluster, due, 200);
+        cluster.network.cut_off = None;
+        match is_in_time {
+            true => assert_ends(&mut cluster, waiter, MADE),
+            false => assert_is_late(&mut cluster, waiter),
+        }
+    }
+}
+
+#[test]
+fn a_transfer_behind_a_place_whose_root_is_away_does_not_blame_its_parties() {
+    for (method, homes) in [("run", [0, 0, 1]), ("work", [0, 0, 1]), ("run", [0, 2, 1])] {
+        let (mut cluster, [ada, bob, deal]) = firms(3, homes);
+        let due = cluster.time.0 + 300;
+        wait_in(&mut cluster, &deal, "run", transfer(&ada, &bob, 101, Some(due)));
+        cluster.run_for(20);
+        let young = wait_in(&mut cluster, &bob, method, transfer(&ada, &bob, 100, Some(due)));
+        cluster.run_for(20);
+        cluster.network.cut_off = Some(KernelId(1));
+        (0..8).for_each(|second| pass(&mut cluster, due, 1000 * second));
+        cluster.network.cut_off = None;
+        assert_ends(&mut cluster, young, SHORT);
+    }
+}
+
+#[test]
+fn it_is_late_all_the_same_if_a_party_is_on_that_kernel() {
+    let (mut cluster, [ada, bob]) = firms(2, [0, 1]);
+    let due = cluster.time.0 + 300;
+    wait_in(&mut cluster, &bob, "run", transfer(&ada, &bob, 101, Some(due)));
+    cluster.run_for(20);
+    let young = wait_in(&mut cluster, &ada, "run", transfer(&ada, &bob, 100, Some(due)));
+    cluster.run_for(20);
+    cluster.network.cut_off = Some(KernelId(1));
+    (0..8).for_each(|second| pass(&mut cluster, due, 1000 * second));
+    assert!(!cluster.fate(young).is_open());
+    assert_ends(&mut cluster, young, &format!("{bob} had not answered"));
+}
+
+#[test]
+fn a_change_that_was_refused_is_not_made_in_a_second_pass_from_what_the_first_has_held() {
+    let (mut cluster, [deal, ada]) = firms(2, [0, 1]);
+    let due = cluster.time.0 + 300;
+    let script = [ApplyUntil(-150, due), ApplyUntil(-170, due + 60_000), NoteTime];
+    let waiter = wait_in(&mut cluster, &deal, "run", call(&ada, &script));
+    (1..4).for_each(|second| pass(&mut cluster, due, 1000 * second));
+    cluster.deal(&ada, &[Apply(70)]);
+    assert_eq!(cluster.wait(waiter).result::<Report>().lines, ["there is too little cash", MADE]);
+    assert_eq!(cluster.cash_of(&ada), 0);
+}
+
+#[test]
+fn a_debit_that_was_dropped_does_not_let_a_change_pass_the_line() {
+    for (homes, dropped) in [([0, 0], 10), ([0, 1], 10), ([0, 1], 100), ([0, 1], 5)] {
+        let (mut cluster, [deal, ada]) = firms(2, homes);
+        let due = cluster.time.0 + 300;
+        let old = wait_in(&mut cluster, &ada, "run", ApplyUntil(-105, due + 1000));
+        let script =
+            [Try(ada.clone(), vec![Apply(-dropped), Fail]), call(&ada, &[ApplyUntil(-10, due)])];
+        let young = cluster.begin_deal(&deal, &script);
+        cluster.run_for(30);
+        pass(&mut cluster, due, 100);
+        assert!(cluster.wait(young).result::<Report>().lines[1].contains(SHORT));
+        cluster.deal(&ada, &[Apply(5)]);
+        assert_ends(&mut cluster, old, MADE);
+        cluster.deal(&ada, &[Apply(7)]);
+        cluster.deal(
+            &deal,
+            &[Try(ada.clone(), vec![Apply(-7), Fail]), call(&ada, &[ApplyUntil(-3, due + 9000)])],
+        );
+        cluster.deal(&ada, &[Apply(-4)]);
+        let too_much = cluster.begin_deal(&ada, &[Apply(-1)]);
+        cluster.wait(too_much).failure();
+    }
+}
+
+#[test]
+fn a_change_whose_deadline_has_passed_during_an_earlier_wait_is_not_paid_by_late_funds() {
+    for is_in_time in [false, true] {
+        let (mut cluster, [ada]) = firms(1, [0]);
+        let due = cluster.time.0 + 300;
+        let script = [change(&[("bonds", -10)], due + 60_000), ApplyUntil(-150, due)];
+        let waiter = cluster.begin_deal(&ada, &script);
+        cluster.run_for(10);
+        (!is_in_time).then(|| pass(&mut cluster, due, 3000));
+        cluster.deal(&ada, &[Apply(50)]);
+        pass(&mut cluster, due, 5000);
+        cluster.deal(&ada, &[change(&[("bonds", 10)], 0)]);
+        match is_in_time {
+            true => assert_eq!(cluster.wait(waiter).result::<Report>().lines, [MADE; 2]),
+            false => assert_is_late(&mut cluster, waiter),
+        }
+    }
+}
+
+#[test]
+fn a_second_transfer_with_the_same_deadline_is_short_and_not_late() {
+    // The root wakes at the deadline itself, or after it.
+    for delay_ms in 300..304 {
+        let (mut cluster, [deal, ada, bob]) = firms(2, [0, 1, 1]);
+        let due = cluster.time.0 + delay_ms;
+        let waiter =
+            cluster.begin_deal(&deal, &[&ada, &bob].map(|it| transfer(it, &deal, 150, Some(due))));
+        cluster.run_for(20);
+        cluster.run_for(300);
+        let lines = cluster.wait(waiter).result::<Report>().lines;
+        assert!(lines.iter().all(|it| it.contains(SHORT)), "{lines:?}");
+    }
+}
+
+/// Has an order whose id is the time wait 300 ms for funds that never come.
+fn order_is_refused(has_payer: bool) {
+    let (mut cluster, [deal, ada]) = firms(1, [0, 0]);
+    let waiter = wait_in(&mut cluster, &deal, "run", Order(has_payer.then_some(ada), 300));
+    cluster.run_for(1000);
+    assert!(!cluster.fate(waiter).is_open(), "its deadline never comes");
+    assert_ends(&mut cluster, waiter, SHORT);
+}
+
+#[test]
+fn a_deadline_comes_though_each_attempt_has_another_asker_and_payee() {
+    order_is_refused(true);
+}
+
+// What follows is open. See `journal/cut-offs.md`.
+
+#[test]
+#[should_panic(expected = "its deadline never comes")]
+fn a_deadline_comes_though_each_attempt_has_another_payer() {
+    order_is_refused(false);
+}
+
+#[test]
+#[should_panic(expected = "it is not late")]
+fn a_late_credit_at_a_branch_that_has_not_heard_of_a_merge_does_not_count() {
     let (mut cluster, [ada, deal]) = firm_with_a_branch_away();
+    wait_in(&mut cluster, &ada, "work", Merge);
     let due = cluster.time.0 + 300;
     let waiter = wait_in(&mut cluster, &ada, "run", ApplyUntil(-150, due));
     pass(&mut cluster, due, 100);
     cluster.deal(&deal, &[Near(ada.clone(), vec![Apply(50)])]);
     cluster.network.cut_off = None;
-    let fate = cluster.wait(waiter);
-    assert!(fate.result::<Report>().lines[0] != MADE, "it was paid");
-}
-
-#[test]
-#[should_panic(expected = "a healthy party is blamed")]
-fn a_transfer_behind_a_place_whose_root_is_away_does_not_blame_its_parties() {
-    let (mut cluster, [ada, bob, deal]) = firms(2, [0, 0, 1]);
-    let due = cluster.time.0 + 300;
-    wait_in(&mut cluster, &deal, "run", transfer(&ada, &bob, 101, Some(due)));
-    let young = wait_in(&mut cluster, &bob, "run", transfer(&ada, &bob, 100, Some(due)));
-    cluster.network.cut_off = Some(KernelId(1));
-    (0..8).for_each(|second| pass(&mut cluster, due, 1000 * second));
-    cluster.network.cut_off = None;
-    let lines = cluster.wait(young).result::<Report>().lines;
-    assert!(lines[0].contains(SHORT), "a healthy party is blamed: {lines:?}");
-}
-
-#[test]
-#[should_panic(expected = "too little cash")]
-fn a_younger_change_does_not_pass_one_that_waits_for_a_recall() {
-    let (mut cluster, [ada, _]) = firm_with_a_branch_away();
-    let due = cluster.time.0 + 300;
-    let old = wait_in(&mut cluster, &ada, "work", ApplyUntil(-70, due + 1000));
-    wait_in(&mut cluster, &ada, "work", ApplyUntil(-31, due));
-    pass(&mut cluster, due, 2000);
-    cluster.network.cut_off = None;
-    assert_ends(&mut cluster, old, MADE);
-}
-
-#[test]
-#[should_panic(expected = "both were paid")]
-fn late_funds_do_not_pay_behind_an_older_change_that_is_paid_after_its_deadline() {
-    let (mut cluster, [ada, _]) = firm_with_a_branch_away();
-    let due = cluster.time.0 + 3000;
-    let both = [ApplyUntil(-90, due - 2000), ApplyUntil(-50, due)]
-        .map(|it| wait_in(&mut cluster, &ada, "work", it));
-    pass(&mut cluster, due - 2000, 100);
-    pass(&mut cluster, due, 2000);
-    cluster.deal(&ada, &[Apply(100)]);
-    pass(&mut cluster, due, 3000);
-    cluster.network.cut_off = None;
-    let lines = both.map(|it| cluster.wait(it).result::<Report>().lines);
-    assert!(lines.iter().any(|it| it[0] != MADE), "both were paid");
+    assert_is_late(&mut cluster, waiter);
 }

@@ -1,5 +1,6 @@
 //! A refusal is in one serial order with all else that its transaction reads and writes.
 
+use crank_kernel::KernelId;
 use deals_actors::Op::{self, *};
 use deals_actors::Report;
 
@@ -169,4 +170,90 @@ fn a_refusal_that_leaves_nothing_keeps_no_payment_from_an_asset_that_is_shared()
         assert!(cluster.time.0 - began.0 < 10, "the payment has waited");
     }
     assert_eq!(count_refusals(&lines_of(&mut cluster, refused)), 1);
+}
+
+// What follows is open. See `journal/refusals-are-reads.md`.
+
+/// Stalls one link in place of any other, and lets all else come to rest.
+fn stall(cluster: &mut Cluster, from: u32, to: u32) {
+    cluster.network.stalled = Some((KernelId(from), KernelId(to)));
+    cluster.run_for(40);
+}
+
+/// Opens a transaction that credits a firm, and then calls another so many times.
+fn begin_slow_credit(
+    cluster: &mut Cluster,
+    [root, to, idle]: [&str; 3],
+    cash: i64,
+    trips: usize,
+) -> Ticket {
+    let script = [vec![call(to, &[Apply(cash)])], vec![call(idle, &[]); trips]];
+    let ticket = cluster.begin_deal(root, &script.concat());
+    cluster.run_for(20);
+    ticket
+}
+
+#[test]
+#[should_panic(expected = "no serial order")]
+fn a_root_without_locks_sees_a_row_that_was_there_only_around_its_refusal() {
+    let (mut cluster, [root, ada, middle]) = firms(3, [0, 1, 2]);
+    make_scarce(&mut cluster, &ada, &root);
+    stall(&mut cluster, 0, 2);
+    let script = [IsBooked(1), call(&middle, &[Try(ada.clone(), vec![Apply(-100)])])];
+    let asker = cluster.begin_deal(&root, &script);
+    cluster.run_for(10);
+    // The firm has 100 whenever the row is not there.
+    while cluster.fate(asker).is_open() {
+        cluster.deal(&root, &[call(&ada, &[Apply(-1)]), Book(1)]);
+        stall(&mut cluster, 2, 0);
+        cluster.deal(&root, &[call(&ada, &[Apply(1)]), Free(1)]);
+        stall(&mut cluster, 0, 2);
+    }
+    let lines = lines_of(&mut cluster, asker);
+    assert!(lines[0] == "true" || count_refusals(&lines) == 0, "no serial order");
+}
+
+#[test]
+#[should_panic(expected = "no serial order")]
+fn money_that_goes_back_and_forth_between_two_busy_firms_is_not_missed_at_both() {
+    let (mut cluster, [root, ada, bob, first, second, other, idle]) =
+        firms(6, [0, 1, 1, 2, 3, 4, 5]);
+    for firm in [&ada, &bob] {
+        begin_slow_credit(&mut cluster, [&other, firm, &idle], 1, 300);
+    }
+    cluster.deal(&ada, &[transfer(&bob, &ada, 100, None)]);
+    stall(&mut cluster, 0, 2);
+    let script = [(&first, &ada), (&second, &bob)].map(|it| call(it.0, &[Firms::take(it.1)]));
+    let asker = cluster.begin_deal(&root, &script);
+    cluster.run_for(10);
+    // One of the two always has 200.
+    while cluster.fate(asker).is_open() {
+        cluster.deal(&ada, &[transfer(&ada, &bob, 200, None)]);
+        stall(&mut cluster, 0, 3);
+        cluster.deal(&ada, &[transfer(&bob, &ada, 200, None)]);
+        stall(&mut cluster, 0, 2);
+    }
+    assert!(count_refusals(&lines_of(&mut cluster, asker)) < 2, "no serial order");
+}
+
+#[test]
+#[should_panic(expected = "no serial order")]
+fn a_refusal_that_counts_a_debit_counts_the_credit_before_it() {
+    let (mut cluster, [ada, payer, slow, idle]) = firms(4, [0, 1, 2, 3]);
+    begin_slow_credit(&mut cluster, [&slow, &ada, &idle], 1, 100);
+    let credit = begin_slow_credit(&mut cluster, [&payer, &ada, &idle], 100, 20);
+    cluster.deal_with_late_commit(&payer, &ada, &[Apply(50)]);
+    // From now on the firm has 150 or more. The refusal asks both roots, and one is slow to answer.
+    cluster.network.cut_off = Some(KernelId(2));
+    let asker = cluster.begin_deal(&ada, &[Try(ada.clone(), vec![Apply(-120)])]);
+    cluster.run_for(8);
+    cluster.free_links();
+    cluster.run_for(8);
+    stall(&mut cluster, 1, 0);
+    cluster.wait(credit).bytes();
+    cluster.deal(&ada, &[Apply(-50)]);
+    cluster.network.cut_off = None;
+    cluster.run_for(300);
+    cluster.free_links();
+    assert_eq!(count_refusals(&lines_of(&mut cluster, asker)), 0, "no serial order");
 }

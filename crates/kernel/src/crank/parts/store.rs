@@ -330,6 +330,11 @@ impl Store for PartStore<'_, '_, '_> {
         self.scan((WAITERS, &prefix, prefix.len()), read).next()
     }
 
+    fn waiter_for(&self, asset: &str, change: i64) -> Option<Ticket> {
+        let first = waiter_key(Some((asset, change)), Ticket::default());
+        self.scan((WAITERS, &first, first.len() - TICKET_BYTES), |key, _| ticket_of(key)).next()
+    }
+
     fn wake(&mut self, asset: &str, change: i64, ticket: Ticket) -> bool {
         self.end_wait(&waiter_key(Some((asset, change)), ticket), ticket);
         if CallId(ticket.1) == FOR_TRANSACTION {

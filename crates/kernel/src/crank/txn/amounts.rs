@@ -76,6 +76,10 @@ impl Lines {
         matches!(self, Self::OldWaits | Self::Waits(_))
     }
 
+    fn deadline(self) -> Option<Time> {
+        if let Self::Waits(at) | Self::LastTry(at) = self { Some(at) } else { None }
+    }
+
     /// The deadline of a last try.
     fn passed_deadline(self) -> Option<Time> {
         match self {
@@ -140,6 +144,17 @@ impl Undecided {
             Self::Unannounced => Tried::Ruled(Ruling::Unannounced(own_all(need))),
         }
     }
+}
+
+/// What a transaction holds of an asset and does not use, since those changes were dropped or belong to an earlier pass.
+/// A debit with a deadline must not pass the line by that, so it counts as free while the home decides.
+struct Unused<'a> {
+    asset: &'a str,
+    /// That of its hold.
+    place: usize,
+    amount: i64,
+    /// How much of it the debit takes.
+    taken: i64,
 }
 
 /// Who has asked a home, as far as that matters there.
@@ -532,7 +547,7 @@ impl Writer<'_, '_> {
 
     fn hold_changes(&mut self, changes: &[Change<'_>], manner: Manner<'_>) -> Result<Tried, Halt> {
         let (mut sums, mut shortfalls) = (SmallVec::<[_; 2]>::new(), SmallVec::<[_; 2]>::new());
-        let mut places = SmallVec::<[_; 2]>::new();
+        let (mut places, mut unused) = (SmallVec::<[_; 2]>::new(), Vec::new());
         for &(asset, change) in changes {
             self.lock(Item::Asset(asset), Mode::Partial)?;
             let scope = &mut self.crank.work.scope;
@@ -546,15 +561,30 @@ impl Writer<'_, '_> {
             };
             sums.push((asset, sum));
             places.push(place);
-            // One of zero stays, since a branch names its wants by their places.
-            shortfalls.push((asset, hold.shortfall(sum)));
+            let used = (sum - change).min(0);
+            if let Some(deadline) = manner.lines.deadline()
+                && (hold.lowest < used && sum < used && !scope.run.is_repeat)
+                && !scope.record.holds.has_grant((hold.number, sum, deadline))
+            {
+                let (amount, taken) = (used - hold.lowest, used - sum.max(hold.lowest));
+                unused.push(Unused { asset, place, amount, taken });
+                shortfalls.push((asset, sum - used));
+            } else {
+                // One of zero stays, since a branch names its wants by their places.
+                shortfalls.push((asset, hold.shortfall(sum)));
+            }
         }
         let opens = manner.leaves_hold && self.crank.work.scope.record.holds.left_at().is_none();
         if opens || shortfalls.iter().any(|it| it.1 != 0) {
             let (name, ticket) = (self.name, self.crank.state.head.number + 1);
             let tried = self.crank.apart(|crank| {
                 crank.with_part(name, TaskId(ticket), |part| {
+                    unused.iter().for_each(|it| part.shift_hold(it, -it.amount, it.amount));
                     let tried = part.attempt(Action::Reserve, &shortfalls, manner);
+                    for it in &unused {
+                        let taken = if matches!(tried, Ok(Decision::Done)) { it.taken } else { 0 };
+                        part.shift_hold(it, it.amount - taken, -it.amount);
+                    }
                     match tried {
                         Ok(Decision::Wait(change)) => {
                             part.store().add_waiter(change, FOR_TRANSACTION)
@@ -584,8 +614,15 @@ impl Writer<'_, '_> {
             if !scope.run.is_rehearsal {
                 hold.reach(sum);
             }
+            let hold = *hold;
             if !manner.leaves_hold {
-                scope.run.sums.add(*hold, change);
+                scope.run.sums.add(hold, change);
+            }
+            if let Some(deadline) = manner.lines.deadline()
+                && change < 0
+                && !scope.run.is_rehearsal
+            {
+                scope.record.holds.add_grant((hold.number, sum, deadline));
             }
         }
         if opens {
@@ -615,6 +652,12 @@ impl Writer<'_, '_> {
 }
 
 impl Part<'_, '_, '_> {
+    /// Changes what the home has reserved for a hold, and the lowest point of that hold.
+    fn shift_hold(&mut self, unused: &Unused<'_>, reserved: i64, lowest: i64) {
+        self.home().shift_reserved(unused.asset, reserved);
+        self.store().writer().crank.work.scope.record.holds.at(unused.place).lowest += lowest;
+    }
+
     fn attempt<'n>(
         &mut self,
         action: Action,
@@ -651,8 +694,8 @@ impl Part<'_, '_, '_> {
             if self.is_late(changes, manner, deadline) {
                 return Err(Undecided::Late);
             }
-        } else if let Some(asset) = self.side(changes, manner.birth).is_behind_others() {
-            return Ok(Decision::Refused(Refusal::Short(asset)));
+        } else if let Some(decision) = self.side(changes, manner.birth).yield_to_others() {
+            return Ok(decision);
         }
         let writer = self.store().writer();
         let (record, now) = (&writer.crank.work.scope.record, writer.crank.state.head.time);
@@ -676,8 +719,7 @@ impl Part<'_, '_, '_> {
             }
             (Decision::Done, _) => side.note_grant(u64::MAX),
             (Decision::Wait(_), Lines::Waits(at))
-                if outlasts_deadline
-                    && !is_redoing
+                if !is_redoing
                     && changes.iter().any(|it| it.1 < 0 && !side.is_expected(it.0, at.0)) =>
             {
                 return Err(Undecided::Unannounced);
@@ -730,9 +772,7 @@ impl Part<'_, '_, '_> {
                 let lock = Lock::of(name, Item::Asset(asset));
                 _ = crank.pass_lock(lock, Mode::Exclusive, name.vat());
             }
-            Shortage::BehindRecall(free) => {
-                return Some(self.side(changes, birth).await_rights(asset, free));
-            }
+            Shortage::BehindRecall => return Some(self.side(changes, birth).await_rights(asset)),
         }
         Some(Decision::Refused(Refusal::Short(asset)))
     }

@@ -71,7 +71,7 @@ impl Crank<'_> {
             TxnMessage::FailMoved(first, failure) => self.fail_moved(first, failure),
             TxnMessage::Abort(id) => self.abort_part(id),
             TxnMessage::Report(id, why) => match self.load(id.txn, |it| is_open_root(it, id)) {
-                true => self.start_again(why),
+                true => self.start_again(why.renewed()),
                 false => self.abort_at([sender], id),
             },
             TxnMessage::Awaited(id) => self.take_awaited(sender, id),

@@ -35,8 +35,7 @@ impl Crank<'_> {
         deadline: Option<&Deadline>,
     ) -> Option<Setback> {
         let kernel = self.state.silent_kernel_of(&self.work.scope.record, wait, deadline)?;
-        let (mut deadline, mut vat) =
-            (deadline.cloned(), side_vat(self.state.mail.slots.vat_on(kernel)));
+        let (mut deadline, mut vat) = (deadline.cloned(), self.state.vat_for_silence(kernel));
         if let (Wait::Replies { .. }, Some(callee)) = (wait, self.callee_on(kernel)) {
             deadline.iter_mut().for_each(|it| it.party = callee.0.clone());
             vat = callee.1;
@@ -159,6 +158,11 @@ impl Crank<'_> {
 }
 
 impl State {
+    /// Stands for a silent kernel on which a transaction waits for no callee.
+    pub(super) fn vat_for_silence(&self, kernel: KernelId) -> VatId {
+        side_vat(self.mail.slots.vat_on(kernel))
+    }
+
     /// The silent kernel that a wait leads to. One that has nothing to let go of, and no deadline, may wait for any.
     #[inline]
     fn silent_kernel_of(
@@ -202,7 +206,7 @@ impl State {
             _ => is_awaited.then(|| self.next_check()),
         };
         let end = self.deadline_of(record).map(Deadline::ends_at);
-        end.into_iter().chain(record.wakes_at()).chain(waited).min()
+        end.into_iter().chain(record.wakes_at(self.head.time)).chain(waited).min()
     }
 
     /// The deadline at which a record's wait ends. A redo's clock may be ahead of a step's own time, and no party is slow there.
@@ -215,7 +219,7 @@ impl State {
     fn goes_on_by_itself(&self, record: &Record) -> bool {
         match record.wait {
             Wait::Lane(lane, oldest) => self.mail.oldest_in(lane) != Some(oldest),
-            _ => record.wakes_at().is_some_and(|at| at <= self.head.time),
+            _ => record.wakes_at(Time(0)).is_some_and(|at| at <= self.head.time),
         }
     }
 

@@ -18,7 +18,8 @@ use crate::messages::lineage::Lineage;
 use crate::messages::message::{Body, Handle, Manner, Message, Sender, Start, Waiter};
 use crate::messages::refusals::Locking;
 use crate::messages::txn::{
-    Barrier, Commit, Deadline, Move, Obstacle, Placing, Setback, TxnId, TxnMessage, side_vat,
+    Barrier, Commit, Deadline, Move, Need, Obstacle, Placing, Setback, Surroundings, TxnId,
+    TxnMessage, side_vat,
 };
 use crate::tasks::task::Task;
 use crate::tasks::undo::Status;
@@ -291,6 +292,10 @@ impl Crank<'_> {
             if let Some(vat) = self.state.apps.vat_of(need.party.address()) {
                 let (since, leave) = (since.unwrap_or_default(), Move::Leave(self.state.head.time));
                 self.signal(vat, &TxnMessage::ChangePlaces(txn, since, need, leave))?;
+                if self.kernel_of(vat) == self.state.id {
+                    // Its debit is made, so its claim must be gone before the next waiter has its try.
+                    self.state.mail.end_direct();
+                }
             }
         }
         Ok(())
@@ -342,7 +347,12 @@ impl Crank<'_> {
         if why.puts_to_sleep() {
             // This comes first, since a new place at the same party and asset has the same name.
             let since = lessons.in_line_since.unwrap_or_default();
-            for (need, deadline) in root.take_ended_needs(self.state.head.time) {
+            // A last try that waits for a recall may yet be paid, so its claim stays.
+            let is_undecided = |need: &Need| {
+                matches!(why, Setback::Behind(_, Barrier::Rights(vat, _), _)
+                    if self.state.apps.vat_of(need.party.address()) == Some(vat))
+            };
+            for (need, deadline) in root.take_ended_needs(self.state.head.time, is_undecided) {
                 let Some(vat) = self.state.apps.vat_of(need.party.address()) else { continue };
                 self.signal(vat, &TxnMessage::ChangePlaces(txn, since, need, Move::End(deadline)))?;
             }
@@ -378,6 +388,7 @@ impl Crank<'_> {
                 self.move_to(vat, &mut record)?
             }
             Setback::Moves(_) => {}
+            Setback::ShortAsInFormat7(..) => unreachable!("it is renewed as it arrives"),
             Setback::Late(deadline) => keep_deadline(&deadline),
             Setback::StandsStill(deadline) => {
                 deadline.iter().for_each(|it| keep_deadline(it));
@@ -390,7 +401,13 @@ impl Crank<'_> {
                 let probe = self.txn_message(obstacle.vat, &TxnMessage::Probe(txn, obstacle));
                 self.post(probe)?;
             }
-            Setback::Behind(kernel, barrier, deadline) => {
+            Setback::Behind(kernel, barrier, mut deadline) => {
+                if let Barrier::Silence(vat) = barrier
+                    && let silent = self.kernel_of(vat)
+                    && vat == self.state.vat_for_silence(silent)
+                {
+                    deadline = deadline.and_then(|it| root.deadline_behind(silent, it));
+                }
                 deadline.iter().for_each(|it| keep_deadline(it));
                 (record.wait, record.deadline) = (Wait::Wake, deadline);
                 match barrier {
@@ -403,9 +420,11 @@ impl Crank<'_> {
                 self.signal_kernel(kernel, &TxnMessage::Watch(txn, barrier))?;
                 self.begin_search(&record)?;
             }
-            Setback::Short(needs, deadline) => {
+            Setback::Short(needs, deadline, surroundings) => {
                 keep_deadline(&deadline);
                 let (at, is_short) = (deadline.at, deadline.lacks.is_some());
+                let Surroundings { parties, mut funded } = *surroundings;
+                root.parties = Some((deadline.wait, parties)).filter(|it| !it.1.is_empty());
                 (record.wait, record.deadline) = (Wait::Wake, Some(deadline));
                 terms.placing = Placing::Fixed;
                 // The message that brings the funds may be the next in its lane.
@@ -413,11 +432,19 @@ impl Crank<'_> {
                     self.state.mail.block(root.message.lane, None);
                 }
                 let since = *lessons.in_line_since.get_or_insert(self.state.head.time);
+                // A claim lasts until the latest deadline of its place.
+                funded.retain(|it| it.1 <= at || needs.iter().all(|need| need.party != it.0.party));
                 for need in needs {
                     let Some(vat) = self.state.apps.vat_of(need.party.address()) else { continue };
                     let join = if is_short { Move::Join(Some(at)) } else { Move::Announce(at) };
                     self.signal(vat, &TxnMessage::ChangePlaces(txn, since, need.clone(), join))?;
                     root.add_need(need, at);
+                }
+                for (need, at) in funded {
+                    let Some(vat) = self.state.apps.vat_of(need.party.address()) else { continue };
+                    let watch = TxnMessage::ChangePlaces(txn, since, need.clone(), Move::Watch(at));
+                    self.signal(vat, &watch)?;
+                    root.add_places(need);
                 }
             }
         }

@@ -4,6 +4,8 @@
 //! whole attempt ends. The root then takes places in that party's lines, and starts again when it is woken or the deadline has passed.
 //! Only a party can say whether it was short then, since its word of funds may still be on its way.
 
+use std::collections::BTreeMap;
+
 use crank_abi::{Address, Ask, ChangeKind, EscrowAsk, Failure, Progress, home_id};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -16,9 +18,11 @@ use crate::crank::parts::asks::check_asset;
 use crate::crank::txn::amounts::{Asker, HomeChange, Lines, Ruling};
 use crate::crank::txn::calls::actor_id;
 use crate::crank::writer::Writer;
-use crate::escrow::{Birth, Change, Party, Refusal, borrow_all};
+use crate::escrow::{Birth, Change, Party, Refusal, borrow_all, own_all};
 use crate::guest::Halt;
-use crate::messages::txn::{Deadline, Move, Need, Placing, Setback, TxnId, TxnMessage};
+use crate::messages::txn::{
+    Deadline, Move, Need, Placing, Setback, Surroundings, TxnId, TxnMessage,
+};
 use crate::txn::locks::{Item, Lock, Mode};
 use crate::txn::record::Record;
 use crate::txn::scope::Scope;
@@ -27,6 +31,9 @@ use crate::{ActorId, Fault, NAME_BYTES_MAX, Time};
 /// Why an `apply` or a `hold` fails that can be neither made nor called short.
 pub(in crate::crank) const TOO_LATE: &str =
     "the deadline has passed, and the escrow cannot tell whether the funds were there by then";
+
+/// A transaction takes places for at most so many earlier changes. Any other fails as late if a credit has come since its deadline.
+const FUNDED_MAX: usize = 32;
 
 /// How a transfer has ended.
 pub(in crate::crank) enum Outcome {
@@ -61,10 +68,20 @@ impl Writer<'_, '_> {
         answer: &mut Vec<u8>,
     ) -> Result<(), Halt> {
         let changes = parties.iter().flat_map(|party| {
-            borrow_all(&party.changes).into_iter().map(|change| (address_of(party), change))
+            party.changes.iter().map(move |it| (address_of(party), (it.0.as_str(), it.1)))
         });
         let first = address_of(&parties[0]);
-        let deadline = deadline_ms.map(|at| self.deadline(Time(at), first, changes)).transpose()?;
+        let mut deadline =
+            deadline_ms.map(|at| self.deadline(Time(at), first, changes)).transpose()?;
+        // No party is to blame if an earlier wait has taken all the time. So each is asked whether it is short.
+        let terms = &self.crank.work.scope.record.terms;
+        if let Some(deadline) = &mut deadline
+            && terms.lessons.in_line_since.is_some_and(|since| since < deadline.at)
+            && deadline.at <= terms.now
+            && !terms.lessons.deadlines.contains(deadline)
+        {
+            deadline.lacks = Some(String::new());
+        }
         let outcome = self.change_parties(parties, |_| Asker::Transfer, (deadline, true))?;
         let progress = match &outcome {
             Outcome::Made(_) => Progress::Done,
@@ -116,16 +133,13 @@ impl Writer<'_, '_> {
         let refusals = Vec::from_iter(
             parties.iter().map(address_of).zip(&rulings).filter(|it| !it.1.is_done()),
         );
-        match (&refusals[..], &deadline) {
-            (&[(party, Ruling::Late)], _) => return Ok(Outcome::Late(actor_id(party))),
-            ([(_, Ruling::Unannounced(_))], Some(deadline)) => {
-                self.crank.drop_since(beginning);
-                return Err(self.wait_for_funds(&refusals, deadline.clone()));
-            }
-            _ => {}
+        if let [(party, Ruling::Late)] = refusals[..] {
+            return Ok(Outcome::Late(actor_id(party)));
         }
         // Funds cannot mend a party that is absent or full.
-        let is_short = |it: &Ruling| matches!(it, Ruling::Refused(Refusal::Short(_), _));
+        let is_short = |it: &Ruling| {
+            matches!(it, Ruling::Refused(Refusal::Short(_), _) | Ruling::Unannounced(_))
+        };
         let refused = refusals.iter().find(|it| !is_short(it.1)).or(refusals.first());
         let Some(&(party, ruling)) = refused else {
             let Some(late) = strict.filter(|it| it.at < now) else {
@@ -136,7 +150,7 @@ impl Writer<'_, '_> {
         };
         self.crank.drop_since(beginning);
         if let Some(deadline) = deadline.filter(|it| is_short(ruling) && now < it.at) {
-            return Err(self.wait_for_funds(&refusals, deadline));
+            return Err(self.wait_for_funds(parties, &refusals, deadline));
         }
         let refusal = if let Ruling::Refused(why, _) = ruling { Some(why.clone()) } else { None };
         Ok(Outcome::Refused(actor_id(party), refusal))
@@ -157,7 +171,18 @@ impl Writer<'_, '_> {
             self.ask_home_now(changes, None, (lines, kind == ChangeKind::ApplyUndoable))?;
         match ruling {
             Ruling::Refused(Refusal::Short(_), _) | Ruling::Unannounced(_) if lines.waits() => {
-                Err(self.wait_for_funds(&[(home, &ruling)], deadline))
+                Err(self.wait_for_funds(&[], &[(home, &ruling)], deadline))
+            }
+            Ruling::Done if lines.waits() => {
+                let funded = &mut self.crank.work.scope.run.thread.funded;
+                let change = (need_of(home, &own_all(changes)), deadline.at);
+                if funded.len() < FUNDED_MAX
+                    && !change.0.changes.is_empty()
+                    && !funded.contains(&change)
+                {
+                    funded.push(change);
+                }
+                Ok(ruling)
             }
             ruling => Ok(ruling),
         }
@@ -166,13 +191,13 @@ impl Writer<'_, '_> {
     /// The deadline of the wait that is being asked for. If it may have been computed from the time, an earlier attempt's counts,
     /// until [a check](crate::txn::extensions) shows that it has been extended.
     ///
-    /// That attempt may have taken another path. So a wait is known by its parties and assets too, and what was lacking counts only
-    /// for the same amounts.
+    /// That attempt may have taken another path. So a wait is known by who is to pay which assets, and what was lacking counts only
+    /// for the same amounts. Its asker and its payees may be made anew in each attempt.
     fn deadline<'c>(
         &mut self,
         asked: Time,
         party: Address<'_>,
-        changes: impl Iterator<Item = (Address<'c>, Change<'c>)>,
+        changes: impl Iterator<Item = (Address<'c>, Change<'c>)> + Clone,
     ) -> Result<Deadline, Halt> {
         let scope = &mut self.crank.work.scope;
         if scope.run.is_leaf {
@@ -180,14 +205,16 @@ impl Writer<'_, '_> {
         }
         let waits = &mut scope.run.thread.path.waits;
         *waits = waits.saturating_add(1);
-        let (mut name, mut amounts) = (Vec::new(), Vec::new());
-        append(&mut name, &(home_id(self.actor.id), *waits));
-        for (actor, (asset, amount)) in changes {
-            append(&mut name, &(actor, asset, amount < 0));
-            append(&mut amounts, &amount);
-        }
-        let (name, amounts) = (xxh3_64(&name) as u32, xxh3_64(&amounts) as u32);
-        let wait = u64::from(amounts) << u32::BITS | u64::from(name);
+        let earlier = &scope.record.terms.lessons.deadlines;
+        let has_waited = |wait: &u64| earlier.iter().any(|it| it.name() == *wait as u32);
+        // Format 7 has gone by the asker's id and by all changes.
+        let old = (!earlier.is_empty())
+            .then(|| wait_of((home_id(self.actor.id), *waits), changes.clone()));
+        let debits = changes.filter(|it| it.1.1 < 0);
+        let wait = old
+            .filter(has_waited)
+            .unwrap_or_else(|| wait_of((self.actor.actor_type, *waits), debits));
+        let name = wait as u32;
         if scope.record.terms.lessons.checked_wait() == Some(name) {
             // A recovery gives it the time that it has ended with, and not that of its first attempt.
             let asked = Some(asked).filter(|_| !self.crank.state.restores.is_redoing);
@@ -207,6 +234,7 @@ impl Writer<'_, '_> {
     #[cold]
     fn wait_for_funds(
         &mut self,
+        parties: &[Party],
         refusals: &[(Address<'_>, &Ruling)],
         mut deadline: Deadline,
     ) -> Halt {
@@ -218,10 +246,17 @@ impl Writer<'_, '_> {
                 _ => continue,
             };
             (deadline.party, deadline.lacks) = (actor_id(party), lacks);
-            let changes = need.iter().filter(|it| it.1 < 0).cloned().collect();
-            needs.push(Need { party: actor_id(party), changes });
+            needs.push(need_of(party, need));
         }
-        self.crank.set_back(Setback::Short(needs, Box::new(deadline)))
+        let with_kernel = |party| {
+            let vat = self.crank.state.apps.vat_of(address_of(party))?;
+            Some((self.crank.kernel_of(vat), party))
+        };
+        let by_kernel = BTreeMap::from_iter(parties.iter().filter_map(with_kernel));
+        let parties = by_kernel.into_iter().map(|it| (it.0, actor_id(address_of(it.1)))).collect();
+        let funded = self.crank.work.scope.run.thread.funded.clone();
+        let surroundings = Surroundings { parties, funded };
+        self.crank.set_back(Setback::Short(needs, deadline.into(), surroundings.into()))
     }
 }
 
@@ -295,7 +330,8 @@ impl Crank<'_> {
                     return may_join && side.join_lines(deadline.map(|it| it.0));
                 }
                 Move::Announce(deadline) if may_join => side.announce(deadline.0),
-                Move::Announce(_) => {}
+                Move::Watch(deadline) if may_join => side.keep_history(deadline.0),
+                Move::Announce(_) | Move::Watch(_) => {}
                 Move::End(deadline) => side.end_wait(deadline.0),
                 Move::Leave(ended) => side.leave_lines(ended.0),
             }
@@ -325,6 +361,27 @@ impl Crank<'_> {
         let is_valid = party.id.len() <= NAME_BYTES_MAX && home_id(party.id) == party.id;
         let vat = self.state.apps.vat_of(party)?;
         (is_valid && self.kernel_of(vat) == self.state.id).then(|| ActorName::new(vat, party))
+    }
+}
+
+/// The [`Deadline::wait`] of these changes, which an asker has asked for as the nth with a deadline.
+fn wait_of<'c>(
+    asker: (&str, u32),
+    changes: impl Iterator<Item = (Address<'c>, Change<'c>)>,
+) -> u64 {
+    let (mut name, mut amounts) = (Vec::new(), Vec::new());
+    append(&mut name, &asker);
+    for (actor, (asset, amount)) in changes {
+        append(&mut name, &(actor, asset, amount < 0));
+        append(&mut amounts, &amount);
+    }
+    u64::from(xxh3_64(&amounts) as u32) << u32::BITS | u64::from(xxh3_64(&name) as u32)
+}
+
+fn need_of(party: Address<'_>, changes: &[(String, i64)]) -> Need {
+    Need {
+        party: actor_id(party),
+        changes: changes.iter().filter(|it| it.1 < 0).cloned().collect(),
     }
 }
 

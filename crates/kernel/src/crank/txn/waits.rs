@@ -50,7 +50,9 @@ impl Crank<'_> {
             escrow::Message::Recall { asset, .. } => Item::Asset(asset),
             escrow::Message::Close => Item::Escrow,
             // These bring no funds, and a transaction that was refused may be waiting for them.
-            escrow::Message::Return { .. } | escrow::Message::Absorb { .. } => {
+            escrow::Message::Return { .. }
+            | escrow::Message::ReturnAsInFormat7 { .. }
+            | escrow::Message::Absorb { .. } => {
                 return self.lock(part, Item::Escrow, Mode::Shared);
             }
             _ => return self.lock_any_asset(part),

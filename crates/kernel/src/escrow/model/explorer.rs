@@ -299,8 +299,8 @@ impl<const PAGE_BYTES: usize> Explorer<PAGE_BYTES> {
         let (changes, had_lines) = (changes_of(amounts), world.lines != Default::default());
         let changes = &borrow_all(&changes);
         let request = Request { action: Action::Hold, changes, wants: None, waited_ms: 0 };
-        let decision = match self.at_side(world, changes, number, |it| it.is_behind_others()) {
-            Some(asset) => Decision::Refused(Refusal::Short(asset)),
+        let decision = match self.at_side(world, changes, number, |it| it.yield_to_others()) {
+            Some(decision) => decision,
             None => self.at_home(world, |home| home.attempt(request)),
         };
         let (lacks, sleeps_for) = match decision {

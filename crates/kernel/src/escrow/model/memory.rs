@@ -136,6 +136,10 @@ impl<const PAGE_BYTES: usize> Store for Memory<PAGE_BYTES> {
         first.map(|&(_, change, ticket)| (change, ticket))
     }
 
+    fn waiter_for(&self, asset: &str, change: i64) -> Option<Ticket> {
+        self.waiters.iter().find(|it| (it.0, it.1) == (place_of(asset), change)).map(|it| it.2)
+    }
+
     fn wake(&mut self, _: &str, _: i64, ticket: Ticket) -> bool {
         self.waiters.retain(|it| it.2 != ticket);
         true
@@ -215,6 +219,11 @@ impl<const PAGE_BYTES: usize> Store for Memory<PAGE_BYTES> {
 
     fn now_ms(&self) -> u64 {
         self.now_ms
+    }
+
+    /// The model has no deadlines, so the times of credits would only multiply its states.
+    fn decided_ms(&self) -> u64 {
+        0
     }
 
     fn kernels(&self) -> u32 {

@@ -5,7 +5,7 @@
 //! replies = kind (1), attempt, thread, number; count; reply ...
 //! commit  = kind (1), attempt, flags (1), decided (6); [dropped]
 //! attempt = vat (8), number, attempt
-//! thread  = flags (1), time readers (1), calls, fuel, visited; [branches (8)]; [locked at (6)]; [dropped, waits, deadline, silences, fuel factor, refusals]
+//! thread  = flags (1), time readers (1), calls, fuel, visited; [branches (8)]; [locked at (6)]; [dropped, waits, deadline, silences, fuel factor, refusals, funded]
 //! terms   = now (6), began, seed (8), mark, fuel factor (1), flags (1); [trail, placing, lessons]
 //! call    = [caller's vat (8)], written for (8), lineage (8), depth (1), flags (1), caller, envelope
 //! ```
@@ -419,6 +419,7 @@ fn write_thread(bytes: &mut Vec<u8>, (kind, id): (u8, AttemptId), thread: &Threa
         has_changes,
         refusals,
         rewrites,
+        funded,
     } = thread;
     let has_rare = !dropped.0.is_empty()
         || *waits > 0
@@ -442,7 +443,7 @@ fn write_thread(bytes: &mut Vec<u8>, (kind, id): (u8, AttemptId), thread: &Threa
         if flags & HAS_LOCKED == 0 { pen } else { write_time(pen, *locked_at) }
     });
     if has_rare {
-        append(bytes, &(dropped, waits, deadline, silences, fuel_factor, refusals));
+        append(bytes, &(dropped, waits, deadline, silences, fuel_factor, refusals, funded));
     }
     if flags & HAS_EVENTS != 0 {
         append(bytes, events);
@@ -471,8 +472,9 @@ fn read_thread(rest: &mut Reader<'_>) -> Option<Thread> {
     }
     if has(HAS_RARE) {
         std::hint::cold_path();
-        let Thread { path, deadline, silences, fuel_factor, refusals, .. } = &mut thread;
+        let Thread { path, deadline, silences, fuel_factor, refusals, funded, .. } = &mut thread;
         (path.dropped, path.waits, *deadline, *silences, *fuel_factor, *refusals) = rest.value()?;
+        *funded = rest.value()?;
         (*fuel_factor <= crank_abi::FUEL_FACTOR_MAX && *silences <= SILENCES_MAX).then_some(())?;
     }
     if has(HAS_EVENTS) {
@@ -492,7 +494,7 @@ mod tests {
     use crate::api::name_set::Names;
     use crate::messages::names::EventNames;
     use crate::messages::refusals::Refusals;
-    use crate::messages::txn::{Dropped, Path, Returned};
+    use crate::messages::txn::{Dropped, Need, Path, Returned};
 
     #[test]
     fn each_message_is_read_as_it_was_written_and_only_from_all_of_its_bytes() {
@@ -531,6 +533,10 @@ mod tests {
                 has_changes: true,
                 refusals: Refusals { pass: is_rare.into(), ..Refusals::default() },
                 rewrites: if is_rare { Names::of_hash(63) } else { Names::default() },
+                funded: Vec::from_iter(is_rare.then(|| {
+                    let party = crate::ActorId::new(to.actor_type, to.id);
+                    (Need { party, changes: vec![("cash".into(), -1)] }, Time(5))
+                })),
             };
             let (began, now) = (LogicalTime(12), Time(if is_rare { u64::MAX } else { 1 << 40 }));
             let terms =

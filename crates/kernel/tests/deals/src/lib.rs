@@ -15,6 +15,8 @@ pub enum Op {
     Undoable(String),
     /// Writes a row, with an undo that removes it.
     Book(u64),
+    /// Removes a row.
+    Free(u64),
     /// Reads whether a row is there.
     IsBooked(u64),
     /// Notes the time.
@@ -43,6 +45,8 @@ pub enum Op {
     Transfer(String, String, u64, Option<u64>),
     /// Has a firm pay 1 to each of so many others, in one transfer. A refusal is only reported.
     PayMany(String, u32),
+    /// Opens a firm whose id is the time, which asks to be paid 150 within so many milliseconds. With no payer, it is to pay that to this one.
+    Order(Option<String>, u64),
     /// Calls a firm's transaction.
     Call(String, Vec<Op>),
     /// The same, and goes on if that fails.
@@ -206,6 +210,7 @@ async fn take(ctx: Context<Firm>, op: Op, report: &mut Report) -> Result<()> {
             firm.bookings.insert(&key, &());
             ctx.undo_by(ctx.me().free(key));
         })?,
+        Op::Free(key) => ctx.with(|firm| firm.free(key))?,
         Op::IsBooked(key) => {
             report.lines.push(ctx.read(|firm| firm.bookings.get(&key).is_some())?.to_string())
         }
@@ -248,6 +253,13 @@ async fn take(ctx: Context<Firm>, op: Op, report: &mut Report) -> Result<()> {
             let legs = (0..count).map(|to| Leg::new::<Firm>(&from, &to.to_string(), "cash", 1));
             let made = ctx.transfer(legs).await;
             report.lines.push(made.map_or_else(|why| why.to_string(), |()| "made".into()));
+        }
+        Op::Order(payer, ms) => {
+            let id = ctx.now_ms().to_string();
+            let (from, to) = payer.map_or((id.clone(), ctx.id()), |it| (it, id.clone()));
+            let (order, due) = (ctx.actor::<Firm>(&id), ctx.now_ms() + ms);
+            order.open(0).await?;
+            report.add(order.run(vec![Op::Transfer(from, to, 150, Some(due))]).await?)
         }
         Op::Call(id, script) => report.add(ctx.actor::<Firm>(&id).run(script).await?),
         Op::Try(id, script) => match ctx.actor::<Firm>(&id).run(script).await {
