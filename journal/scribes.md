@@ -18,4 +18,4 @@ On `627c58c1`, 38 seconds of `serial` fail three rules, as they should: calls pa
 ## A wrong guess
 
 The rule for sinks first allowed no retraction after a promotion that lost nothing. One took back four events and published them anew, since the standbys did not know that their last batch was committed.
-The manual allows that, and the table ended right. The rule now forbids retractions only where there was no recovery of any kind.
+The manual allows that, and the table ended right. After a promotion the rule now allows that, but only for the words of the last two scenes.

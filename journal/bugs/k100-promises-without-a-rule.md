@@ -14,7 +14,7 @@ Its apps could not bring those cases about.
 
 Three clusters run a new app, [the lockers](../../checks/promises/README.md#the-lockers), under eight new rules. Like the hard cases and clearing, they are in the full run only.
 
-Four more, [the scribes](../scribes.md), judge the serial order, time, a recovery's answers, sites and sinks under six rules, with 19 lies.
+Four more, [the scribes](../scribes.md), judge the serial order, time, a recovery's answers, sites and sinks under six rules, with 20 lies.
 
 Of the 569 promises, 332 still have no rule there, among them those about memory, allowances, S3 and the conversion from format 5. [The list](../../checks/promises/PROMISES.md) shows each.
 

@@ -120,6 +120,12 @@ def a_sink_keeps_a_retracted_event(history: Any) -> Forged:
     return _recopied(history, lambda rows: [*rows, retracted])
 
 
+def a_promotion_takes_back_an_old_event(history: Any) -> Forged:
+    first_of(history, "promotion")
+    table = history.of["table"][0]
+    return table, table | {"retracted": [*table["retracted"], table["rows"][0]]}
+
+
 LIES: dict[str, list[Callable[[Any], Forged]]] = {
     "transactions": [
         a_write_is_lost,
@@ -141,5 +147,6 @@ LIES: dict[str, list[Callable[[Any], Forged]]] = {
         a_sink_repeats_an_event,
         a_sink_reorders_events,
         a_sink_keeps_a_retracted_event,
+        a_promotion_takes_back_an_old_event,
     ],
 }

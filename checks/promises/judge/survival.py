@@ -65,8 +65,23 @@ def _standing(feed: list[Event]) -> collections.Counter[str]:
     return +words
 
 
+def _may_be_renewed(history: Any, scribes: Scribes) -> set[str]:
+    """The words that a promotion may take back and publish anew, though it loses nothing.
+
+    The standbys may not know that their last batches are committed. They do know it of a request
+    that had ended before the scene before, in which every kernel confirmed later ones.
+    """
+    if not history.of["promotion"]:
+        return set()
+    promoted = history.of["promotion"][0]["at"]
+    *_, known, _ = (scene["at"] for scene in history.of["scene"] if scene["at"] <= promoted)
+    old = (each for each in scribes.transactions if each.end < known)
+    return set(scribes.entry_of) - {visit["word"] for each in old for _, visit in each.visits}
+
+
 def sinks(history: Any) -> Verdicts:
-    written = collections.Counter(entry["word"] for entry in Scribes(history).entries)
+    scribes = Scribes(history)
+    written = collections.Counter(entry["word"] for entry in scribes.entries)
     for table in history.of["table"]:
         copied = collections.Counter(row["word"] for row in table["rows"])
         for name, words in [("the table", copied), ("the feed", _standing(table["feed"]))]:
@@ -77,6 +92,7 @@ def sinks(history: Any) -> Verdicts:
         places = [-1, *(place.get((row["cursor"], row["word"]), -1) for row in table["rows"])]
         for (last, own), row in zip(itertools.pairwise(places), table["rows"], strict=True):
             yield None if last < own else f"the feed does not go on with {row}"
-        # A promotion may take an event back and publish it anew, though it loses nothing.
-        if not history.of["recovery"] and not history.of["promotion"]:
-            yield f"with no recovery: {table['retracted']}" if table["retracted"] else None
+        if not scribes.recovery:
+            excused = _may_be_renewed(history, scribes)
+            needless = [row for row in table["retracted"] if row["word"] not in excused]
+            yield f"nothing was lost: {needless}" if needless else None

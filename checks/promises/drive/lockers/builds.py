@@ -62,7 +62,8 @@ def change_formats(desk: Desk) -> None:
     observe("builds", "an old token works", {"status": 200}, listed)
     unknown = {"rules": max(each["rules"] for each in listed["body"]["nodes"]) + 1}
     early = desk.ask("POST", "/v1/rules", unknown)
-    observe("builds", "rules that no node knows", {"body": {"outcome": "refused"}}, early)
+    conflict = {"status": 409, "body": {"outcome": "refused"}}
+    observe("builds", "rules that no node knows", conflict, early)
     export, receipts = cluster.folder / "export", cluster.folder / "receipts.ndjson"
     receipts.write_text("".join(json.dumps(each) + "\n" for each in desk.receipts))
     desk.order("builds", "history", "export", export)
