@@ -49,3 +49,18 @@ An independent check read the later changes to tests, and found these eased.
 | `combined/tests.rs` | The bound of a twentieth for full kernels, and the test that one slow round does not put off the next | **Still weaker:** both went with their design, and the bound is two sixths |
 
 It also found that the simulator counted a spare standby as behind even if it was then not placed, which could hold back later faults. Only one that is placed counts now.
+
+## The last reading
+
+Someone who wrote none of these read each against what it replaced. No cluster was run, so the two mended checks have met only made-up records or none.
+
+| Check | Verdict |
+|---|---|
+| The oracle's failure as late (`bd576779`) | **Weaker.** It has to allow that failure, but allows too much. The model fails any handler that has a debit with a deadline, without running it. So that step need not be reached, earlier reads are not judged, and the funds need not be there. A kernel that failed every waiter so at its deadline would pass. The oracle still demands that a deadline has passed and that the handler leaves nothing. Only the kernel's `cut_offs.rs` says when the failure is right |
+| The cluster `aged`, and `lockers/builds.py` | **Weaker,** since format 8 has one build and one version of the rules. Gone are mixed builds, a node's way back to the older one, new rules that one old node bars, and a switch of rules during a fault. Its fault now strikes the old program. It has gained a real upgrade. The command's `builds.rs` still mixes two builds under load, and the control plane's scenarios have the old node |
+| Its refusal of unknown rules | It had let any refusal pass. **Restored:** it must be 409 |
+| The rule `sinks` | After a promotion it let any event be retracted. **Restored** as far as the manual allows: the word must come again, and be from the last two scenes. A new lie shows that. The report's `cut` is no bound, since events before it are renewed if their commit is not certain |
+| `lockers/repairs.py` | As strict. The same steps, waits and demands are in three functions, which the scribes share |
+| `locker_lies.py` | As strict. Two functions have new names, and no lie has changed |
+| `drive/cluster.py` | As strict. A cluster of the old format gets no Tidewater and no crier, which its scenes never called. The check's proxies replace those of `crank dev`, so its sites have no delay between them |
+| The restorations above (`4266b805`) | Each does what the reading asked. The tests that are expected to fail name their last assertion, so their others still count. The storms' firm has less cash, which makes them harder. The two rows marked "still weaker" remain |

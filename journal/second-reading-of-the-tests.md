@@ -38,7 +38,7 @@ Only a proof that no fix exists allows that.
 | Issue | Verdict |
 |---|---|
 | K6, K33, K44, K61, K75, K120, K121, K128, a cloned majority, old disks of two builds | Proved: two runs look the same, and need different answers |
-| K63, K65, K70 | Proved, given the other promises: each way out breaks one |
+| K63, K65, K70 | Proved, given the other promises: each way out breaks one. For K70 that was [later withdrawn](bugs/k70-stricter-check-makes-actor-unreadable.md) |
 | [K22](bugs/k22-incident-omits-undos.md) | **Put back.** It shows that a kernel cannot keep the dropped undos, but not that they cannot be listed from the history |
 | [K45](bugs/k45-one-crank-holds-its-kernel.md) | **Put back.** It shows that no count is exact. Counting the chases that it names was rejected for its cost, and the optimiser's seconds are not covered |
 | [An old handler's successor](bugs/successor-made-after-switch-is-hit.md) | **Put back.** The history has the destroys, and an old undo beyond the bound could stall instead of changing another actor |
