@@ -28,7 +28,7 @@ impl Clock {
             if notes.contains(TOO_LATE) {
                 let steps = placed.job().into_iter().flat_map(steps_of);
                 let waits = steps.filter_map(|(_, op)| match op {
-                    Op::Add(_, ms) | Op::Hold(_, ms) => ms,
+                    Op::Add(..0, ms) | Op::Hold(..0, ms) => ms,
                     _ => None,
                 });
                 if waits.min().is_none_or(|ms| span.ended < self.after(span, ms)) {

@@ -462,7 +462,6 @@ fn reason(change: i128) -> &'static str {
     if change < 0 { "short" } else { "overflow" }
 }
 
-/// Says whether the callee has returned.
 /// Whether its handler, or one that it forwards to, takes funds with a deadline.
 fn may_be_late(program: &Program) -> bool {
     program.0.iter().any(|step| match step.op {
@@ -472,6 +471,7 @@ fn may_be_late(program: &Program) -> bool {
     })
 }
 
+/// Says whether the callee has returned.
 fn note_reply(notes: &mut Notes, path: &str, ending: &Ending) -> bool {
     notes.append(ending.notes());
     if let Ending::Failed(_) = ending {

@@ -9,7 +9,7 @@ use crank_harness::Cluster;
 use crank_kernel::KernelId;
 use crank_storage::{ObjectStore, SharedStore};
 
-use crate::stage::{is_open, setup, try_to_open};
+use crate::stage::{bring_back, is_open, setup, try_to_open};
 
 fn with_store(nodes: u32) -> (Cluster, tempfile::TempDir) {
     let store = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
@@ -45,7 +45,7 @@ fn a_survivor_without_a_leader_sends_what_the_store_has_missed() {
     let has_no_leader =
         |it: &Cluster| it.describe().ok()?.kernels[0].leader.is_none().then_some(());
     cluster.wait_for("the kernel to have no leader", has_no_leader).unwrap();
-    rename(&away, store.path()).unwrap();
+    bring_back(&away, store.path());
     wait_until_stored(&mut cluster, store.path(), batch);
 }
 
@@ -57,7 +57,7 @@ fn so_does_one_that_has_restarted() {
     let batch = open(&mut cluster, "late");
     cluster.hash_at(1, 0, batch).unwrap();
     cluster.kill(&[2, 3]).and_then(|()| cluster.terminate(&[1])).unwrap();
-    rename(&away, store.path()).unwrap();
+    bring_back(&away, store.path());
     cluster.restart(&[1]).unwrap();
     wait_until_stored(&mut cluster, store.path(), batch);
 }

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use crank_client::api::Outcome;
 use crank_harness::Cluster;
+use serde_json::json;
 use tidewater::actors;
 
 use crate::stage::{
@@ -41,11 +42,22 @@ fn lose_a_majority(leader_survives: bool, lose: Act, regain: Act) {
         tries.into_iter().map(|tried| tried.join().unwrap()).collect()
     });
     refused.iter().for_each(|(response, _)| drop(problem(response, 503, Outcome::Refused)));
-    // The sender's kernel still works, and what it sends to the victim waits.
-    cluster.send(&actors::flood(&drill, &firm, NOTICES, 0)).unwrap();
+    // The sender's kernel still works. What it sends to the victim waits, unless the loss has left too much of the first flood waiting.
+    let argument = json!({"firm": firm, "count": NOTICES, "spin": 0}).to_string();
+    let is_admitted = |cluster: &Cluster| {
+        let (node, key) = (cluster.running()[0], [("idempotency-key", "second")]);
+        let response = post(cluster, node, &format!("drill/{drill}/flood"), &key, &argument);
+        let is_full = || problem(&response, 429, Outcome::Refused).detail.contains("much waiting");
+        (response.status == 200 || response.status == 429 && is_full())
+            .then_some(response.status == 200)
+    };
+    let is_admitted = cluster.wait_for("the sender's kernel to answer", is_admitted).unwrap();
 
     regain(&mut cluster, &lost).unwrap();
     cluster.wait_until_serving().unwrap();
+    if !is_admitted {
+        cluster.send(&actors::flood(&drill, &firm, NOTICES, 0)).unwrap();
+    }
     expect_notices(&mut cluster, &drill, &firm, 2 * NOTICES);
     // A call through each node flushes out whatever that node may still hold for the victim.
     for node in cluster.all() {
@@ -57,6 +69,22 @@ fn lose_a_majority(leader_survives: bool, lose: Act, regain: Act) {
     for (_, firm) in &refused {
         assert!(!is_open(&cluster, firm), "firm/{firm} was refused, and opened all the same");
     }
+}
+
+#[test]
+fn a_flood_for_a_kernel_without_a_majority_is_admitted_if_nothing_waits_for_that_yet() {
+    let mut cluster = start(5, 5);
+    let kernels = cluster.wait_until_serving().unwrap().kernels;
+    let lost = &hosts(&kernels[0])[..2];
+    let keeps_a_majority = |hosts: Vec<u64>| !lost.iter().all(|it| hosts.contains(it));
+    let sender = kernels.iter().find(|kernel| keeps_a_majority(hosts(kernel))).unwrap().id;
+    let (drill, firm) = (fresh_id(&cluster, sender, "drill"), open_firm_on(&cluster, 0));
+    cluster.kill(lost).unwrap();
+    thread::sleep(GRACE);
+    cluster.send(&actors::flood(&drill, &firm, NOTICES, 0)).unwrap();
+    cluster.restart(lost).unwrap();
+    cluster.wait_until_serving().unwrap();
+    expect_notices(&mut cluster, &drill, &firm, NOTICES);
 }
 
 #[test]

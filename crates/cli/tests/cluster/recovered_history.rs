@@ -16,7 +16,12 @@ use crate::stage::{crank, fresh_id, is_open, open_firm_on, post, replica, setup}
 /// Opens firms until the third node has taken two more checkpoints.
 fn make_history(cluster: &Cluster) {
     let holdings = (0..600).map(|symbol| (format!("{symbol:0100}"), 1)).collect();
-    let checkpoint = || replica(cluster, 0, 3).and_then(|it| it.checkpoint);
+    let checkpoint = || loop {
+        // A node that misses a survey seems to have no checkpoint.
+        if let Some(third) = replica(cluster, 0, 3).filter(|it| it.answers) {
+            break third.checkpoint;
+        }
+    };
     for _ in 0..2 {
         let before = checkpoint();
         while checkpoint() <= before {
@@ -210,9 +215,17 @@ fn a_recovery_needs_no_store_and_claims_no_empty_place() {
         (1..=3).all(|node| first_segment(&it.node(node).data_dir).is_none()).then_some(())
     };
     cluster.wait_for("the nodes to prune", is_pruned).unwrap();
-    let has_index = |node: &u64| cluster.node(*node).data_dir.join("index").exists();
-    let leader = cluster.describe().unwrap().kernels[0].leader.unwrap();
-    let survivor = (1..=3).filter(|it| *it != leader).find(has_index).unwrap();
+    let leader = cluster.leader(0).unwrap();
+    // A follower that fell behind has a gap in its index, which it finds with its next batch.
+    open_firm_on(&cluster, 0);
+    let has_whole_index = |it: &Cluster, node| {
+        let log = it.log(node).unwrap();
+        let last = |words| log.rfind(words);
+        let filled = last("kernel 0: has copied what its").max(last("kernel 0: has computed what"));
+        it.node(node).data_dir.join("index").exists() && last("kernel 0: needs a peer's") <= filled
+    };
+    let follower = |it: &Cluster| (1..=3).find(|&node| node != leader && has_whole_index(it, node));
+    let survivor = cluster.wait_for("a follower with a whole index", follower).unwrap();
     let others = Vec::from_iter((1..=3).filter(|it| *it != survivor));
     cluster.kill(&others).unwrap();
     fs::rename(&store, &away).unwrap();

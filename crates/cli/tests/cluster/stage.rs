@@ -1,6 +1,8 @@
 //! What most tests begin with: a cluster that runs Tidewater, and traffic on it.
 
 use std::collections::BTreeMap;
+use std::fs;
+use std::path::Path;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::thread::{self, JoinHandle};
@@ -126,6 +128,13 @@ pub fn wait_for_lead(cluster: &mut Cluster, node: u64) {
     let leads =
         |cluster: &Cluster| cluster.describe().ok()?.kernels[0].leader.filter(|&it| it == node);
     cluster.wait_for("the preferred leader", leads).unwrap();
+}
+
+/// Moves a store back. A write that was under way as it left may have made its folder anew, which a mount would cover.
+pub fn bring_back(away: &Path, store: &Path) {
+    assert!(!store.join("store-id").exists(), "an empty place has become the store");
+    _ = fs::remove_dir_all(store);
+    fs::rename(away, store).unwrap();
 }
 
 /// Asks one node, once, to open a firm.

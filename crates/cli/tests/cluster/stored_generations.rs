@@ -11,7 +11,7 @@ use tempfile::TempDir;
 use crate::archive::{offline, path};
 use crate::lost_disks::{recover, try_to_recover};
 use crate::recovered_history::lose_all_disks_but_the_third;
-use crate::stage::{body, crank, is_open, open_firm_on, post, setup};
+use crate::stage::{body, crank, is_open, open_firm_on, post, setup, wait_for_lead};
 
 fn start() -> (Cluster, TempDir) {
     let store = tempfile::tempdir_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
@@ -88,17 +88,14 @@ fn a_generations_store_counts_only_once_it_is_filled_and_is_never_passed_over_in
 fn followers_send_what_their_leader_cannot() {
     let (mut cluster, store) = start();
     store_a_firm(&mut cluster, store.path(), "a");
-    let (leader, nowhere) = (cluster.leader(0).unwrap(), cluster.folder().join("nowhere"));
+    let (leader, nowhere) = (1, cluster.folder().join("nowhere"));
+    wait_for_lead(&mut cluster, leader);
     cluster
         .terminate(&[leader])
         .and_then(|()| cluster.set_flag(leader, "--archive", text(&nowhere)))
         .unwrap();
     cluster.restart(&[leader]).unwrap();
-    cluster
-        .wait_for("it to lead again", |it| {
-            it.describe().ok()?.kernels[0].leader.filter(|it| *it == leader)
-        })
-        .unwrap();
+    wait_for_lead(&mut cluster, leader);
     store_a_firm(&mut cluster, store.path(), "b");
     let says_so = |it: &Cluster| {
         it.all()

@@ -10,7 +10,7 @@ use tempfile::TempDir;
 
 use crate::archive::{passes, path};
 use crate::lost_disks::recover;
-use crate::stage::{is_open, open_firm_on, replica, setup};
+use crate::stage::{bring_back, is_open, open_firm_on, replica, setup};
 
 /// A cluster of one node with a store, a firm on it, and an export.
 struct Original {
@@ -98,7 +98,7 @@ fn an_old_cluster_stops_once_a_store_that_was_away_during_the_restore_is_back() 
     fs::rename(&store, &away).unwrap();
     let _new = begin_restore(&old.export, false);
     old.cluster.expect_to_end(&[1]);
-    fs::rename(&away, &store).unwrap();
+    bring_back(&away, &store);
     old.assert_is_dismissed();
 }
 
@@ -135,7 +135,7 @@ fn a_node_that_starts_serves_only_on_the_word_of_its_store_or_of_a_peer() {
         cluster.wait_for("the node to say what it waits for", waits).unwrap();
         assert!(cluster.get(node, "/healthz").is_err());
     }
-    fs::rename(&away, store.path()).unwrap();
+    bring_back(&away, store.path());
     cluster.wait_until_serving().unwrap();
 }
 

@@ -144,7 +144,12 @@ impl Backfill {
                 "no peer has it, and a replay needs {mib} MiB of spare memory"
             )));
         }
-        self.replay(kernel, reader, Gap { after: gap.after.max(lost).max(seam), ..gap })
+        let gap = Gap { after: gap.after.max(lost).max(seam), ..gap };
+        self.replay(kernel, reader, gap).inspect(|&has_any| {
+            if has_any && self.attempt(|index| Ok(index.gaps(kernel)?.is_empty())) {
+                tracing::info!(%kernel, "kernel {kernel}: has computed what its index lacked");
+            }
+        })
     }
 
     fn copy_from_a_peer(&self, kernel: KernelId) -> bool {

@@ -22,8 +22,10 @@ fn the_restore_of_an_upgraded_export_ends_its_cluster_which_is_then_not_upgraded
     passes(&mut upgrade(&old, export.as_ref(), converted.as_ref()));
     assert!(begin_restore(&converted, true).log(1).unwrap().contains("is not dead"));
 
-    old.close().unwrap();
+    // While `crank dev` runs, no other cluster takes the node's ports.
+    old.terminate(&[1]).unwrap();
     let new = begin_restore(&converted, false);
+    old.close().unwrap();
     let mut command = upgrade(&old, old.folder(), &new.folder().join("upgraded"));
     fails(command.args(["--archive", &path(&new, "store")]), "name it with --old-archive");
     fails(command.args(["--old-archive", archive]), "these nodes were given up");

@@ -156,5 +156,7 @@ fn a_node_that_cannot_reach_the_issuer_hears_of_its_keys_from_its_peers() {
     issuer.order("rotate ES256");
     issuer.order("withdraw");
     described(&mut cluster, 3, &issuer.member("a"));
-    assert_ne!(old.get(&cluster, 3, "/v1/token").status, 200);
+    // A peer may have fetched the keys between the two orders.
+    let refused = |it: &Cluster| (old.get(it, 3, "/v1/token").status != 200).then_some(());
+    cluster.wait_for("the withdrawal", refused).unwrap();
 }
