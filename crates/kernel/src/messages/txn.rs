@@ -177,6 +177,8 @@ pub(crate) struct Thread {
     pub rewrites: Names,
     /// The first few `apply`s and `hold`s that have had their funds, with their deadlines. Those may pass if a later change waits.
     pub funded: Vec<(Need, Time)>,
+    /// The names of the waits that have held earlier attempts up, and that this one has asked for again.
+    pub repeated: Vec<u32>,
 }
 
 /// On which kernels handlers have read [the time](crate::crank::txn::time).
@@ -336,6 +338,10 @@ pub(crate) struct Surroundings {
     pub parties: Vec<(KernelId, ActorId)>,
     /// The changes that came before it, as in [`Thread::funded`].
     pub funded: Vec<(Need, Time)>,
+    /// As in [`Thread::repeated`].
+    pub repeated: Vec<u32>,
+    /// Its number among the changes with a deadline.
+    pub number: u32,
 }
 
 /// What a transaction waits behind when it can only let go: a vat that takes no messages, or code that its kernel lacks.

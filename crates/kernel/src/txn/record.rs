@@ -96,9 +96,9 @@ pub(crate) struct Root {
     pub doom: Option<Box<Failure>>,
     /// The parties in whose lines it has places.
     pub needs: Vec<Need>,
-    /// When each of those ends, unless it has. One of format 7 lasts as long as its transaction.
+    /// Those that have yet to end. One of format 7 lasts as long as its transaction.
     #[serde(deserialize_with = "format_7::added")]
-    pub need_deadlines: Vec<(Need, Time)>,
+    pub claims: Vec<Claim>,
     /// If its last attempt has let go behind messages: their lane, and the time before which they were sent.
     #[serde(deserialize_with = "format_7::added")]
     pub behind: Option<Box<(Lane, LogicalTime)>>,
@@ -114,6 +114,16 @@ pub(crate) struct Root {
     /// Its last wait for funds, with one party on each kernel that has any.
     #[serde(deserialize_with = "format_7::added")]
     pub parties: Option<(u64, Vec<(KernelId, ActorId)>)>,
+}
+
+/// What a root claims at one party.
+#[derive(Debug, Clone, Serialize, Deserialize)]
+pub(crate) struct Claim {
+    pub need: Need,
+    pub until: Time,
+    /// The name of its wait, and that one's number among the changes with a deadline.
+    pub wait: u32,
+    pub number: u32,
 }
 
 /// How a root makes one lane wait for another.
@@ -282,14 +292,9 @@ impl Record {
         match self.wait {
             Wait::Time(at) | Wait::Debits { until: at, .. } => Some(at),
             // It then gives up the claims of a wait that has ended.
-            Wait::Wake => self
-                .root
-                .as_ref()?
-                .need_deadlines
-                .iter()
-                .map(|it| it.1)
-                .filter(|it| *it > since)
-                .min(),
+            Wait::Wake => {
+                self.root.as_ref()?.claims.iter().map(|it| it.until).filter(|it| *it > since).min()
+            }
             _ => None,
         }
     }
@@ -407,7 +412,7 @@ impl Root {
     /// One that nobody waits for, and that has not waited yet.
     pub fn new(message: Message) -> Self {
         let (handle, blocks_lane, waits, crowded, doom, needs) = Default::default();
-        let (is_admitted, need_deadlines) = (true, Vec::new());
+        let (is_admitted, claims) = (true, Vec::new());
         Self {
             message,
             handle,
@@ -417,7 +422,7 @@ impl Root {
             crowded,
             doom,
             needs,
-            need_deadlines,
+            claims,
             behind: None,
             extensions: None,
             stamp: None,
@@ -426,11 +431,11 @@ impl Root {
         }
     }
 
-    /// Notes that it has places until this time.
-    pub fn add_need(&mut self, need: Need, deadline: Time) {
-        self.need_deadlines.retain(|it| it.0 != need);
-        self.need_deadlines.push((need.clone(), deadline));
-        self.add_places(need);
+    /// Notes that it has places.
+    pub fn add_claim(&mut self, claim: Claim) {
+        self.claims.retain(|it| it.need != claim.need);
+        self.add_places(claim.need.clone());
+        self.claims.push(claim);
     }
 
     /// The same for places that claim nothing, and so last as long as it does.
@@ -455,15 +460,6 @@ impl Root {
             }
             _ => Some(deadline),
         }
-    }
-
-    /// The needs whose deadlines have come since it last asked, with those, unless they are to stay.
-    pub fn take_ended_needs(
-        &mut self,
-        now: Time,
-        stays: impl Fn(&Need) -> bool,
-    ) -> Vec<(Need, Time)> {
-        self.need_deadlines.extract_if(.., |it| it.1 <= now && !stays(&it.0)).collect()
     }
 }
 

@@ -600,6 +600,24 @@ fn a_second_transfer_with_the_same_deadline_is_short_and_not_late() {
     }
 }
 
+#[test]
+fn a_place_claims_nothing_once_its_transaction_waits_for_another_change_instead() {
+    for (is_assigned_anew, words) in [(true, MADE), (false, SHORT)] {
+        let (mut cluster, [bill, ada, bob]) = firms(2, [0, 1, 1]);
+        let due = cluster.time.0 + 60_000;
+        cluster.deal(&bill, &[Note(ada.clone())]);
+        let script = [CallNoted(vec![ApplyUntil(-150, due)]), call(&bob, &[ApplyUntil(-500, due)])];
+        cluster.begin_deal(&bill, &script);
+        cluster.run_for(20);
+        is_assigned_anew.then(|| cluster.deal(&bill, &[Note(bob.clone())]));
+        cluster.deal(&ada, &[Apply(50)]);
+        cluster.run_for(50);
+        let soon = cluster.time.0 + 30;
+        let young = wait_in(&mut cluster, &ada, "run", ApplyUntil(-50, soon));
+        assert_ends(&mut cluster, young, words);
+    }
+}
+
 /// Has an order whose id is the time wait 300 ms for funds that never come.
 fn order_is_refused(has_payer: bool) {
     let (mut cluster, [deal, ada]) = firms(1, [0, 0]);

@@ -18,13 +18,13 @@ use crate::messages::lineage::Lineage;
 use crate::messages::message::{Body, Handle, Manner, Message, Sender, Start, Waiter};
 use crate::messages::refusals::Locking;
 use crate::messages::txn::{
-    Barrier, Commit, Deadline, Move, Need, Obstacle, Placing, Setback, Surroundings, TxnId,
-    TxnMessage, side_vat,
+    Barrier, Commit, Deadline, Move, Obstacle, Placing, Setback, Surroundings, TxnId, TxnMessage,
+    side_vat,
 };
 use crate::tasks::task::Task;
 use crate::tasks::undo::Status;
 use crate::txn::holds::Sums;
-use crate::txn::record::{Root, Wait};
+use crate::txn::record::{Claim, Root, Wait};
 use crate::txn::scope::{Interrupt, Role};
 use crate::{Attempt, Code, Fault, Problem, Time};
 
@@ -347,14 +347,11 @@ impl Crank<'_> {
         if why.puts_to_sleep() {
             // This comes first, since a new place at the same party and asset has the same name.
             let since = lessons.in_line_since.unwrap_or_default();
-            // A last try that waits for a recall may yet be paid, so its claim stays.
-            let is_undecided = |need: &Need| {
-                matches!(why, Setback::Behind(_, Barrier::Rights(vat, _), _)
-                    if self.state.apps.vat_of(need.party.address()) == Some(vat))
-            };
-            for (need, deadline) in root.take_ended_needs(self.state.head.time, is_undecided) {
+            let has_ended = |claim: &mut Claim| self.has_ended(claim, &why);
+            for Claim { need, until, .. } in Vec::from_iter(root.claims.extract_if(.., has_ended)) {
                 let Some(vat) = self.state.apps.vat_of(need.party.address()) else { continue };
-                self.signal(vat, &TxnMessage::ChangePlaces(txn, since, need, Move::End(deadline)))?;
+                let end = Move::End(until.min(self.state.head.time));
+                self.signal(vat, &TxnMessage::ChangePlaces(txn, since, need, end))?;
             }
         }
         let mut keep_deadline = |deadline: &Deadline| {
@@ -422,8 +419,8 @@ impl Crank<'_> {
             }
             Setback::Short(needs, deadline, surroundings) => {
                 keep_deadline(&deadline);
-                let (at, is_short) = (deadline.at, deadline.lacks.is_some());
-                let Surroundings { parties, mut funded } = *surroundings;
+                let (at, wait, is_short) = (deadline.at, deadline.name(), deadline.lacks.is_some());
+                let Surroundings { parties, mut funded, number, .. } = *surroundings;
                 root.parties = Some((deadline.wait, parties)).filter(|it| !it.1.is_empty());
                 (record.wait, record.deadline) = (Wait::Wake, Some(deadline));
                 terms.placing = Placing::Fixed;
@@ -438,7 +435,7 @@ impl Crank<'_> {
                     let Some(vat) = self.state.apps.vat_of(need.party.address()) else { continue };
                     let join = if is_short { Move::Join(Some(at)) } else { Move::Announce(at) };
                     self.signal(vat, &TxnMessage::ChangePlaces(txn, since, need.clone(), join))?;
-                    root.add_need(need, at);
+                    root.add_claim(Claim { need, until: at, wait, number });
                 }
                 for (need, at) in funded {
                     let Some(vat) = self.state.apps.vat_of(need.party.address()) else { continue };
@@ -454,6 +451,26 @@ impl Crank<'_> {
         self.vat = turn;
         self.keep_record(record);
         Ok(())
+    }
+
+    /// Whether a root that goes to sleep for this reason gives a claim up.
+    fn has_ended(&self, claim: &Claim, why: &Setback) -> bool {
+        match why {
+            // A last try that waits for a recall may yet be paid.
+            Setback::Behind(_, Barrier::Rights(vat, _), _)
+                if self.state.apps.vat_of(claim.need.party.address()) == Some(*vat) =>
+            {
+                false
+            }
+            _ if claim.until <= self.state.head.time => true,
+            // The attempt has come as far, and has asked for another change instead.
+            Setback::Short(_, deadline, surroundings) => {
+                claim.number <= surroundings.number
+                    && claim.wait != deadline.name()
+                    && !surroundings.repeated.contains(&claim.wait)
+            }
+            _ => false,
+        }
     }
 
     /// Fails the open transaction that is to answer a request or a call, and says whether there is one. It leaves nothing,

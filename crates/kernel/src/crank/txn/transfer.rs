@@ -215,6 +215,7 @@ impl Writer<'_, '_> {
             .filter(has_waited)
             .unwrap_or_else(|| wait_of((self.actor.actor_type, *waits), debits));
         let name = wait as u32;
+        scope.run.thread.repeated.extend(has_waited(&wait).then_some(name));
         if scope.record.terms.lessons.checked_wait() == Some(name) {
             // A recovery gives it the time that it has ended with, and not that of its first attempt.
             let asked = Some(asked).filter(|_| !self.crank.state.restores.is_redoing);
@@ -254,8 +255,9 @@ impl Writer<'_, '_> {
         };
         let by_kernel = BTreeMap::from_iter(parties.iter().filter_map(with_kernel));
         let parties = by_kernel.into_iter().map(|it| (it.0, actor_id(address_of(it.1)))).collect();
-        let funded = self.crank.work.scope.run.thread.funded.clone();
-        let surroundings = Surroundings { parties, funded };
+        let thread = &self.crank.work.scope.run.thread;
+        let (funded, repeated) = (thread.funded.clone(), thread.repeated.clone());
+        let surroundings = Surroundings { parties, funded, repeated, number: thread.path.waits };
         self.crank.set_back(Setback::Short(needs, deadline.into(), surroundings.into()))
     }
 }

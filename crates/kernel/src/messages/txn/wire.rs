@@ -5,7 +5,7 @@
 //! replies = kind (1), attempt, thread, number; count; reply ...
 //! commit  = kind (1), attempt, flags (1), decided (6); [dropped]
 //! attempt = vat (8), number, attempt
-//! thread  = flags (1), time readers (1), calls, fuel, visited; [branches (8)]; [locked at (6)]; [dropped, waits, deadline, silences, fuel factor, refusals, funded]
+//! thread  = flags (1), time readers (1), calls, fuel, visited; [branches (8)]; [locked at (6)]; [dropped, waits, deadline, silences, fuel factor, refusals, funded, repeated]
 //! terms   = now (6), began, seed (8), mark, fuel factor (1), flags (1); [trail, placing, lessons]
 //! call    = [caller's vat (8)], written for (8), lineage (8), depth (1), flags (1), caller, envelope
 //! ```
@@ -420,6 +420,7 @@ fn write_thread(bytes: &mut Vec<u8>, (kind, id): (u8, AttemptId), thread: &Threa
         refusals,
         rewrites,
         funded,
+        repeated,
     } = thread;
     let has_rare = !dropped.0.is_empty()
         || *waits > 0
@@ -443,7 +444,10 @@ fn write_thread(bytes: &mut Vec<u8>, (kind, id): (u8, AttemptId), thread: &Threa
         if flags & HAS_LOCKED == 0 { pen } else { write_time(pen, *locked_at) }
     });
     if has_rare {
-        append(bytes, &(dropped, waits, deadline, silences, fuel_factor, refusals, funded));
+        append(
+            bytes,
+            &(dropped, waits, deadline, silences, fuel_factor, refusals, funded, repeated),
+        );
     }
     if flags & HAS_EVENTS != 0 {
         append(bytes, events);
@@ -472,9 +476,10 @@ fn read_thread(rest: &mut Reader<'_>) -> Option<Thread> {
     }
     if has(HAS_RARE) {
         std::hint::cold_path();
-        let Thread { path, deadline, silences, fuel_factor, refusals, funded, .. } = &mut thread;
+        let Thread { path, deadline, silences, fuel_factor, refusals, funded, repeated, .. } =
+            &mut thread;
         (path.dropped, path.waits, *deadline, *silences, *fuel_factor, *refusals) = rest.value()?;
-        *funded = rest.value()?;
+        (*funded, *repeated) = rest.value()?;
         (*fuel_factor <= crank_abi::FUEL_FACTOR_MAX && *silences <= SILENCES_MAX).then_some(())?;
     }
     if has(HAS_EVENTS) {
@@ -533,6 +538,7 @@ mod tests {
                 has_changes: true,
                 refusals: Refusals { pass: is_rare.into(), ..Refusals::default() },
                 rewrites: if is_rare { Names::of_hash(63) } else { Names::default() },
+                repeated: Vec::from_iter(is_rare.then_some(7)),
                 funded: Vec::from_iter(is_rare.then(|| {
                     let party = crate::ActorId::new(to.actor_type, to.id);
                     (Need { party, changes: vec![("cash".into(), -1)] }, Time(5))

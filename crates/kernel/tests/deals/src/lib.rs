@@ -35,6 +35,8 @@ pub enum Op {
     Open(String),
     /// Pays so much by the time in the firm's last note.
     PayWhenDue(i64),
+    /// Has the firm in its last note follow a script.
+    CallNoted(Vec<Op>),
     /// Changes the firm's cash.
     Apply(i64),
     /// The same, with an undo.
@@ -242,6 +244,10 @@ async fn take(ctx: Context<Firm>, op: Op, report: &mut Report) -> Result<()> {
         Op::PayWhenDue(cash) => {
             let due = ctx.read(|firm| firm.notes.last().and_then(|it| it.parse().ok()))?;
             ctx.escrow().until(due.unwrap_or(0)).apply([("cash", -cash)]).await?
+        }
+        Op::CallNoted(script) => {
+            let id = ctx.read(|firm| firm.notes.last().cloned())?.unwrap_or_default();
+            report.add(ctx.actor::<Firm>(&id).run(script).await?)
         }
         Op::Apply(change) => ctx.escrow().apply([("cash", change)]).await?,
         Op::ApplyUndoable(change) => ctx.escrow().apply_undoable([("cash", change)]).await?,

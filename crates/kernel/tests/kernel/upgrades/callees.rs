@@ -15,6 +15,9 @@ fn its_failed_migration_holds_a_timer_back_until_it_is_mended() {
                 cluster.call(&a, "give", &id(unlucky)).refusal().code,
                 Code::MigrationFailed
             );
+        } else {
+            let fate = cluster.call(&a, "give", &id(unlucky));
+            assert_eq!(fate.failure().kind, FailureKind::Migration);
         }
         cluster.pass_time(100_000);
         assert!(cluster.standing(0).paused[0].0.note.contains("13 is unlucky"));
