@@ -4,7 +4,7 @@ use std::fmt;
 use std::str::FromStr;
 use std::time::{Duration, UNIX_EPOCH};
 
-use crank_kernel::{BatchIndex, KernelId, Mark, Time};
+use crank_kernel::{Backdate, BatchIndex, KernelId, Mark, Time};
 use serde::{Deserialize, Serialize};
 
 /// The last moment that RFC 3339 can spell.
@@ -59,6 +59,15 @@ impl Place {
             Some(position) => Self { position, ..self },
             None => Self { batch: self.batch.next(), position: 0, ..self },
         }
+    }
+
+    /// Where an event counts that is published here.
+    #[must_use]
+    pub fn backdated(self, backdate: Option<Backdate>) -> Self {
+        let Some(Backdate { time, position, .. }) = backdate else { return self };
+        let (kernel, batch, position) =
+            position.unwrap_or((self.kernel, self.batch, self.position));
+        Self { time, kernel, batch, position }
     }
 
     /// Whether a client gave it as a time, and not as `0` or as a cursor that it was sent.

@@ -17,7 +17,7 @@ use crate::layout::VERSION;
 use crate::recent::Recent;
 use crate::store::{Earlier, Placing, Store};
 use crate::view::View;
-use crate::{Audience, Edges, Entry, KeyState, Page, Place, StoreError, Stretch, Unanswered};
+use crate::{Audience, Edges, EndsAround, KeyState, Page, Place, StoreError, Stretch, Unanswered};
 
 /// A full disk poisons the store once. Damage that only a compaction meets does so again and again.
 const POISONINGS_MAX: u32 = 3;
@@ -91,14 +91,15 @@ impl Index {
         self.read((request.kernel, request.batch), Place::START, |view| view.handler(request))
     }
 
-    /// The first [end](crank_kernel::Event::is_end) of an actor of this name that is not before a place, with its data for a record.
-    pub fn next_end(
+    /// The [ends](crank_kernel::Event::is_end) of a name on both sides of a place. It looks back no further than `since`.
+    pub fn ends_around(
         &self,
         (kernel, at_least): (KernelId, BatchIndex),
         actor: &ActorId,
-        from: Place,
-    ) -> Result<Option<Entry>, Unanswered> {
-        self.read((kernel, at_least), from, |view| view.next_end(actor, from))
+        since: Place,
+        at: Place,
+    ) -> Result<EndsAround, Unanswered> {
+        self.read((kernel, at_least), since, |view| view.ends_around(actor, since, at))
     }
 
     /// A kernel's next events for an audience, up to about so many bytes, once it has the given batch.

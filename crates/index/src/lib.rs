@@ -32,4 +32,5 @@ pub use merge::{Forked, Merge};
 pub use page::{Entry, Page};
 pub use store::StoreError;
 pub use stretch::{EarlierIndex, Edges, Stretch};
+pub use view::{End, EndsAround};
 pub use view::{KeyState, Unanswered};

@@ -4,9 +4,12 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use crank_kernel::{
-    ActorId, BatchIndex, BranchBooks, Finished, Hash, KernelId, KeyDigest, Mark, RequestId, Time,
+    ActorId, Backdate, BatchIndex, BranchBooks, DeliveryId, Finished, Hash, KernelId, KeyDigest,
+    Mark, RequestId, Time,
 };
-use crank_node::excerpt::{Excerpt, Tag, decode_end, decode_handler, decode_request, key_of_ends};
+use crank_node::excerpt::{
+    EndRecord, Excerpt, Tag, decode_end, decode_handler, decode_request, key_of_ends,
+};
 use serde::{Deserialize, Serialize};
 
 use crate::coverage::Span;
@@ -63,6 +66,26 @@ pub(crate) struct View {
     start: Mark,
     /// Whether the disk's last span is of the same past as the recent excerpts.
     is_disk_current: bool,
+}
+
+/// The [ends](crank_kernel::Event::is_end) of a name that are nearest to a place.
+#[derive(Debug, Clone, Default, serde::Serialize, serde::Deserialize)]
+pub struct EndsAround {
+    /// The last before it.
+    pub previous: Option<End>,
+    /// The first that is not, and its data.
+    pub next: Option<(End, Bytes)>,
+}
+
+/// Where one of them stands.
+#[derive(
+    Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize,
+)]
+pub struct End {
+    /// Where it counts, which may be [before it was published](crank_kernel::Backdate).
+    pub place: Place,
+    /// The crank that has committed it, if that is known.
+    pub decision: Option<DeliveryId>,
 }
 
 type Answered<T> = Result<Result<T, Unanswered>, StoreError>;
@@ -123,42 +146,55 @@ impl View {
         Ok(if is_in_gap { Err(Unanswered::Gap(self.start.time)) } else { Ok(found) })
     }
 
-    pub fn next_end(&self, actor: &ActorId, from: Place) -> Answered<Option<Entry>> {
-        if from < self.start() && !self.starts_at_origin() {
+    pub fn ends_around(&self, actor: &ActorId, since: Place, at: Place) -> Answered<EndsAround> {
+        if since < self.start() && !self.starts_at_origin() {
             return Ok(Err(Unanswered::Gap(self.start.time)));
         }
         let (key, kernel) = (key_of_ends(actor), self.kernel);
-        let tag = Tag::of_key(key);
-        let end_in = |batch, record: &[u8]| {
-            let (time, position, data) = decode_end(record, key)?;
-            let place = Place { time, kernel, batch, position };
-            (place >= from).then(|| Entry { place, record: Bytes::copy_from_slice(data) })
+        let (tag, mut ends) = (Tag::of_key(key), EndsAround::default());
+        let meet = |ends: &mut EndsAround, batch, record: &[u8]| {
+            let Some(EndRecord { time, position, data, crank, backdate }) = decode_end(record, key)
+            else {
+                return;
+            };
+            let end = End {
+                place: Place { time, kernel, batch, position }.backdated(backdate),
+                decision: Backdate::decision_of(
+                    backdate,
+                    DeliveryId { kernel, batch, position: crank },
+                ),
+            };
+            if (since..at).contains(&end.place) {
+                ends.previous = ends.previous.max(Some(end));
+            } else if end.place >= at && ends.next.as_ref().is_none_or(|it| end < it.0) {
+                ends.next = Some((end, Bytes::copy_from_slice(data)));
+            }
         };
         if let Some(disk) = self.runs()
-            && let Some(first) = disk.spans_from(from.time).next().transpose()?
+            && let Some(first) = disk.spans_from(since.time).next().transpose()?
         {
-            let (keys, mut unpacker, mut found) = (disk.keys(), Unpacker::new()?, None);
+            let (keys, mut unpacker) = (disk.keys(), Unpacker::new()?);
             let first = first.until.batch.max(self.start.batch.next());
             for entry in disk.range(keys.bucket_from(bucket_of(tag), first)) {
                 let (name, list) = entry.into_inner()?;
                 let run = Keys::run_of_pointers(&name).unwrap_or_default();
-                // Pages and rows come newest first, so the one that is met last is the first.
                 for number in pages_of(tag, &list) {
                     let page = disk.require(keys.request_page(run, number))?;
                     unpacker.last_request(&page, |(batch, _, record)| {
-                        found = end_in(batch, record).or(found.take());
+                        meet(&mut ends, batch, record);
                         None::<()>
                     })?;
                 }
-                if found.is_some() {
-                    return Ok(Ok(found));
+                if ends.next.is_some() {
+                    return Ok(Ok(ends));
                 }
             }
         }
-        Ok(Ok(self.recent.iter().find_map(|excerpt| {
-            let mut records = excerpt.requests().filter(|record| record.tag == tag);
-            records.find_map(|record| end_in(excerpt.until().batch, record.bytes))
-        })))
+        for excerpt in &self.recent {
+            let records = excerpt.requests().filter(|record| record.tag == tag);
+            records.for_each(|record| meet(&mut ends, excerpt.until().batch, record.bytes));
+        }
+        Ok(Ok(ends))
     }
 
     /// Shows the records that may be a key's, newest first, until one gives an answer.

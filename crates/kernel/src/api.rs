@@ -1,7 +1,9 @@
 //! What goes into a kernel and what comes out of it.
 
 pub mod admissions;
+pub mod backdate;
 pub mod batch;
+pub mod border;
 pub mod event_log;
 pub mod event_stamp;
 pub mod fault;

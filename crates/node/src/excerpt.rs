@@ -8,8 +8,8 @@ use std::ops::Range;
 
 use crank_abi::Address;
 use crank_kernel::{
-    ActorId, Admissions, BatchIndex, BranchBooks, Event, EventStamp, Hash, KeyDigest, Mark, Notice,
-    Outcome, Outputs, RequestId, Time,
+    ActorId, Admissions, Backdate, BatchIndex, BranchBooks, Event, EventStamp, Hash, KeyDigest,
+    Mark, Notice, Outcome, Outputs, RequestId, Time,
 };
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
@@ -94,7 +94,8 @@ impl Excerpt {
             let (key, mut stamp) = (key_of_ends(&recipients[0]), Vec::new());
             end.stamp().inspect(|it| it.write(&mut stamp));
             let data = if stamp.is_empty() { data } else { [&stamp[..], &data].concat().into() };
-            let bytes = excerpt.encode(&key.0, &(until.time, position, data));
+            let bytes = excerpt
+                .encode(&key.0, &(until.time, position, data, end.origin().0, end.backdate()));
             excerpt.slots.push(Slot { tag: Tag::of_key(key), position, bytes });
             excerpt.requests += 1;
         }
@@ -209,9 +210,27 @@ pub fn key_of_ends(actor: &ActorId) -> KeyDigest {
     KeyDigest(*Hash::of(&name).0.first_chunk().expect("a hash is longer"))
 }
 
-/// An end's time, its position in its batch and its data behind any stamp, if a record is of one with this key.
-pub fn decode_end(record: &[u8], key: KeyDigest) -> Option<(Time, u32, &[u8])> {
-    postcard::from_bytes(record.strip_prefix(&key.0)?).ok()
+/// An end, as it is kept under its key.
+pub struct EndRecord<'a> {
+    /// The time of its batch.
+    pub time: Time,
+    /// Its position there.
+    pub position: u32,
+    /// Any stamp, and then its data.
+    pub data: &'a [u8],
+    /// Its [crank](Event::crank).
+    pub crank: u64,
+    /// Where it counts, if it was published late.
+    pub backdate: Option<Backdate>,
+}
+
+/// The end in a record, if that is of one with this key.
+pub fn decode_end(record: &[u8], key: KeyDigest) -> Option<EndRecord<'_>> {
+    let ((time, position, data), rest) =
+        postcard::take_from_bytes(record.strip_prefix(&key.0)?).ok()?;
+    // Format 7 kept no more.
+    let (crank, backdate) = postcard::from_bytes(rest).unwrap_or((Event::NO_CRANK, None));
+    Some(EndRecord { time, position, data, crank, backdate })
 }
 
 /// The event in a record.

@@ -18,6 +18,7 @@
 
 mod amendments;
 mod answers;
+mod backdates;
 mod by_key;
 mod comparison;
 mod cut;

@@ -446,6 +446,8 @@ pub mod indexer {
     pub const FRONTIER_RETRY_PAUSE: Duration = Duration::from_secs(1);
     /// A kernel that has logged nothing for so long gets a tick when a feed is read. Events are kept for at least a day.
     pub const IDLE_MAX_MS: u64 = 600_000;
+    /// An event and an end that are further apart than this are ordered by their times. Feeds would wait as long for such clocks.
+    pub const CLOCK_SKEW_MAX_MS: u64 = 900_000;
     /// How far ahead of this node's clock a reader may begin, without a look at the kernels' clocks.
     pub const CLOCK_SLACK: Duration = Duration::from_secs(2);
     /// How long a 202 waits for its first receipt. Clients allow an answer two seconds beyond its wait.

@@ -6,8 +6,8 @@ use std::fs;
 use std::sync::Arc;
 
 use crank_index::{
-    Audience, Cursor, Edges, Forked, Gap, Index, KeyState, Merge, Place, StoreError, Stretch,
-    Unanswered,
+    Audience, Cursor, Edges, EndsAround, Forked, Gap, Index, KeyState, Merge, Place, StoreError,
+    Stretch, Unanswered,
 };
 use crank_kernel::{ActorId, BatchIndex, Era, KernelId, KeyDigest, Mark, Time};
 use crank_node::excerpt::{Excerpt, decode_event};
@@ -351,13 +351,15 @@ fn the_ends_of_a_name_are_found_in_order_and_outlast_its_events() {
     let (index, with_gap) = (index_in(&folder, 1), Index::new(folder.path().join("other"), 1));
     feed(&index, KERNEL, &history.excerpts);
     index.expire(KERNEL, Time(u64::MAX)).unwrap();
-    let (mut from, mut states) = (Place::START, Vec::new());
-    while let Some(end) = index.next_end((KERNEL, ANY), &firm(0), from).unwrap() {
+    let (mut from, mut last, mut states) = (Place::START, None, Vec::new());
+    let around = |index: &Index, at| index.ends_around((KERNEL, ANY), &firm(0), Place::START, at);
+    while let EndsAround { previous, next: Some((end, data)) } = around(&index, from).unwrap() {
+        assert_eq!(previous, last.replace(end));
         from = end.place.next();
-        states.extend(end.record);
+        states.extend(data);
     }
     assert_eq!(states, Vec::from_iter(0..18));
     feed(&with_gap, KERNEL, &history.excerpts[100..]);
-    let next = with_gap.next_end((KERNEL, ANY), &firm(0), Place::START);
+    let next = around(&with_gap, Place::START);
     assert!(matches!(next, Err(Unanswered::Gap(_))), "{next:?}");
 }

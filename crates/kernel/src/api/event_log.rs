@@ -7,7 +7,7 @@ use crank_abi::Address;
 use serde_bytes::Bytes;
 
 use crate::collections::encoding::{append, decode, take};
-use crate::{Event, EventStamp, RecordedEvent, RequestId};
+use crate::{Backdate, Event, EventStamp, RecordedEvent, RequestId};
 
 /// The emitter of an [end](crate::crank::last_state). No actor has an empty type.
 pub(crate) const ENDS: Address<'static> = Address { actor_type: "", id: "" };
@@ -98,6 +98,25 @@ impl EventLog {
         self.entries.push(Entry { length: bytes.len(), is_addressed, crank, request });
     }
 
+    /// Whether an event that some log has encoded is an end of a name.
+    pub(crate) fn is_end_of(bytes: &[u8], actor: Address<'_>) -> bool {
+        let event = take::<(Address<'_>, &Bytes, &Bytes, usize, Address<'_>)>;
+        event(EventStamp::split(bytes).1).is_some_and(|(it, _)| (it.0, it.4) == (ENDS, actor))
+    }
+
+    /// Backdates the events for which a function gives a place.
+    pub(crate) fn backdate(&mut self, place: impl Fn(EncodedEvent<'_>) -> Option<Backdate>) {
+        let old = std::mem::take(&mut self.bytes);
+        let mut rest = &old[..];
+        for entry in &mut self.entries {
+            let bytes = rest.split_off(..entry.length).expect("the entries add up to the bytes");
+            let start = self.bytes.len();
+            place(EncodedEvent { bytes, entry }).inspect(|it| it.write(&mut self.bytes));
+            self.bytes.extend_from_slice(bytes);
+            entry.length = self.bytes.len() - start;
+        }
+    }
+
     /// Keeps only the first so many.
     pub(crate) fn truncate(&mut self, count: usize) {
         let gone: usize = self.entries.drain(count.min(self.len())..).map(|it| it.length).sum();
@@ -140,9 +159,10 @@ impl EventLog {
         self.iter().filter(|it| !it.entry.is_addressed).map(EncodedEvent::decode).collect()
     }
 
-    /// The place of each of those among all.
-    pub(crate) fn unaddressed_positions(&self) -> impl Iterator<Item = u32> {
-        (0..).zip(&self.entries).filter(|(_, it)| !it.is_addressed).map(|(position, _)| position)
+    /// The position of each of those among all, and any backdate.
+    pub(crate) fn unaddressed_places(&self) -> impl Iterator<Item = (u32, Option<Backdate>)> {
+        let events = (0..).zip(self.iter()).filter(|(_, it)| !it.is_addressed());
+        events.map(|(position, it)| (position, it.backdate()))
     }
 
     /// Moves another's events to its end. Both keep their room.
@@ -164,7 +184,7 @@ impl EventLog {
 }
 
 impl<'a> EncodedEvent<'a> {
-    /// Its stamp, if it has one, and then its [`content`](Self::content).
+    /// Any backdate and any stamp, and then its [`content`](Self::content).
     pub fn bytes(self) -> &'a [u8] {
         self.bytes
     }
@@ -179,6 +199,11 @@ impl<'a> EncodedEvent<'a> {
         EventStamp::split(self.bytes).0
     }
 
+    /// Where it counts, if it was published late.
+    pub fn backdate(self) -> Option<Backdate> {
+        Backdate::split(self.bytes).0
+    }
+
     pub(crate) fn is_addressed(self) -> bool {
         self.entry.is_addressed
     }
@@ -186,6 +211,11 @@ impl<'a> EncodedEvent<'a> {
     /// The same as [`Event::is_end`]. An empty text is one zero.
     pub fn is_end(self) -> bool {
         self.content().starts_with(&[0, 0])
+    }
+
+    /// Whether it is an end that holds a [border](crate::Border), and is no actor's.
+    pub fn is_border(self) -> bool {
+        self.feeds().any(|it| it.actor_type.is_empty())
     }
 
     /// Its [crank](Event::crank) and its [request](Event::request).

@@ -3,9 +3,9 @@
 use crank_abi::{Address, VatId};
 use serde::{Deserialize, Serialize};
 
-use crate::Time;
 use crate::api::name_set::Names;
 use crate::collections::encoding::{append, take};
+use crate::{Backdate, Time};
 
 /// Precedes an encoded stamp. Neither an event nor a [last state](crate::crank::last_state) can begin so.
 const MARKER: [u8; 2] = [0, 2];
@@ -55,14 +55,26 @@ impl EventStamp {
             .then_some(self.ends_before <= end.ends_before)
     }
 
+    /// What all stamps of one attempt have in common.
+    pub fn attempt(self) -> impl std::hash::Hash + Eq {
+        (self.txn, self.since)
+    }
+
+    /// The same point of a program, in the attempt that has made another stamp.
+    #[must_use]
+    pub fn in_attempt_of(self, other: Self) -> Self {
+        Self { ends_before: self.ends_before, ..other }
+    }
+
     /// Adds it to a buffer.
     pub fn write(self, bytes: &mut Vec<u8>) {
         append(bytes, &(MARKER, self));
     }
 
-    /// The stamp that some bytes begin with, if any, and the rest of them.
+    /// The stamp that some bytes begin with, if any, after any backdate, and the rest of them.
     #[inline]
     pub fn split(bytes: &[u8]) -> (Option<Self>, &[u8]) {
+        let bytes = Backdate::split(bytes).1;
         match bytes.strip_prefix(&MARKER).and_then(take) {
             Some((stamp, rest)) => (Some(stamp), rest),
             None => (None, bytes),

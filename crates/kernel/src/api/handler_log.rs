@@ -23,6 +23,8 @@ pub struct HandlerLog {
     pub entries: LogEntries,
     /// The events that a redo has muted.
     pub muted: EventLog,
+    /// The time of each one's step.
+    pub muted_times: Vec<Time>,
     /// The requests whose calls are to be described.
     pub sought: BTreeSet<RequestTag>,
     /// The latest runs of each step or part that has not been committed, by [owner](HandlerRun::owner).

@@ -248,6 +248,9 @@ impl Crank<'_> {
             let events = &mut self.work.effects.events;
             self.trace.iter_mut().for_each(|trace| trace.events = events.decode_all());
             self.work.events.append(events);
+            if self.state.restores.is_redoing {
+                self.date_muted_events();
+            }
         }
     }
 

@@ -270,6 +270,17 @@ impl Crank<'_> {
         }
     }
 
+    /// Gives the time of the step under way to the events that it has just published.
+    #[cold]
+    pub fn date_muted_events(&mut self) {
+        let record = &self.work.scope.record;
+        let is_part = record.id().number != 0 && record.root.is_none();
+        let time = if is_part { record.terms.now } else { self.values_of_step().0 };
+        if let Some(log) = &mut self.state.handler_log {
+            log.muted_times.resize(log.muted.len() + self.work.events.len(), time);
+        }
+    }
+
     /// The time and the seed of a handler that is not part of a transaction.
     pub fn values_of_run(&self) -> (Time, u64) {
         let place =

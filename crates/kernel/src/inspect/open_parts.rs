@@ -11,7 +11,7 @@ use serde::{Deserialize, Serialize};
 use crate::actors::ActorName;
 use crate::state::State;
 use crate::txn::record::{Record, Wait};
-use crate::{ActorId, KernelId};
+use crate::{ActorId, EventLog, KernelId};
 
 /// What is about to be read. A root that is down holds up only the readers of what its parts would change.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -24,6 +24,8 @@ pub enum Subject {
     Actor(ActorId),
     /// A vat, and any branch that is paused with its home.
     Vat(VatId),
+    /// The [ends](crate::Event::is_end) of a name.
+    Ends(ActorId),
 }
 
 impl Subject {
@@ -33,6 +35,10 @@ impl Subject {
         let mut actors = names.filter_map(ActorName::address);
         match self {
             Self::Events => !part.prepared.events.is_empty(),
+            Self::Ends(actor) => {
+                let mut events = part.prepared.events.iter();
+                events.any(|it| EventLog::is_end_of(it.0.unchecked(), actor.address()))
+            }
             Self::Type(actor_type) => actors.any(|it| it.actor_type == actor_type),
             Self::Actor(actor) => actors.any(|it| it == actor.address()),
             Self::Vat(vat) => {

@@ -15,8 +15,8 @@ use crate::checkpoint::changes::Register;
 use crate::checkpoint::stored::Stored;
 use crate::checkpoint::table::Table;
 use crate::checkpoint::{Delta, Listing, Part, Saved, Section};
-use crate::collections::encoding::{decode, encode, take};
-use crate::{BatchIndex, Code, Era, Event, Fault, Problem, Time};
+use crate::collections::encoding::{append, decode, encode, take};
+use crate::{Backdate, BatchIndex, Code, Era, Event, Fault, Problem, Time};
 
 /// A page takes no further event once it is this large. The kernel waits while one is copied.
 const PAGE_BYTES_MAX: u64 = 256 << 10;
@@ -53,6 +53,8 @@ pub struct Published {
     pub time: Time,
     /// How many events of any kind that batch had emitted before it.
     pub position: u32,
+    /// Where it counts, if it was published late.
+    pub backdate: Option<Backdate>,
     /// What was said.
     pub event: Event,
 }
@@ -93,18 +95,19 @@ impl Feed {
 
     pub fn publish<'a>(
         &mut self,
-        events: impl Iterator<Item = (u32, &'a Event)>,
+        events: impl Iterator<Item = ((u32, Option<Backdate>), &'a Event)>,
         (era, batch, time): (Era, BatchIndex, Time),
     ) {
         let era = self.shifted(era);
         let (extent, mut scratch) = (&mut *self.extent, Vec::new());
-        for (position, Event { actor, topic, data, .. }) in events {
+        for ((position, backdate), Event { actor, topic, data, .. }) in events {
             extent.last += 1;
             if extent.eras.last().is_none_or(|first| first.era != era) {
                 extent.eras.push(Cursor { number: extent.last, era });
             }
-            let stored =
-                Stored::new(encode(&mut scratch, &(batch, time, actor, topic, data, position)));
+            encode(&mut scratch, &(batch, time, actor, topic, data, position));
+            backdate.inspect(|it| append(&mut scratch, it));
+            let stored = Stored::new(&scratch[..]);
             extent.weight += weight(&stored);
             self.events.insert(extent.last, stored);
         }
@@ -157,10 +160,11 @@ impl Feed {
             let ((batch, time, actor, topic, data), rest) =
                 take(stored.read()?).ok_or_else(damaged)?;
             // Format 6 kept none, and had no ends to compare it with.
-            let position = decode(rest).unwrap_or(0);
+            let (position, backdate) = take(rest).map_or((0, None), |it| (it.0, decode(it.1)));
             let event =
                 Event { actor, topic, data, recipients: Vec::new(), crank: 0, request: None };
-            events.push(Published { cursor: self.cursor(number), batch, time, position, event });
+            let cursor = self.cursor(number);
+            events.push(Published { cursor, batch, time, position, backdate, event });
             bytes += weight(stored);
             if bytes >= PAGE_BYTES_MAX {
                 break;
@@ -244,7 +248,10 @@ mod tests {
         let (actor, data) = (ActorId::new("type", "id"), vec![0; bytes].into());
         let (topic, recipients) = ("topic".into(), Vec::new());
         let events = vec![Event { actor, topic, data, recipients, crank: 0, request: None }; count];
-        feed.publish((0..).zip(&events), (Era(era), BatchIndex(1), Time(1)));
+        feed.publish(
+            (0..).map(|position| (position, None)).zip(&events),
+            (Era(era), BatchIndex(1), Time(1)),
+        );
     }
 
     fn read(feed: &Feed, era: u32, after: &str) -> Result<Vec<String>, Code> {

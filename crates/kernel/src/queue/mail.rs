@@ -170,6 +170,13 @@ impl Mail {
         self.enqueue(kernel, message);
     }
 
+    /// Sends a frame that can be done without, unless half of the window is full.
+    pub fn send_if_room(&mut self, peer: KernelId, frame: Frame) {
+        if self.streams.has_room(peer, &self.quotas, 2) {
+            self.streams.send(peer, frame);
+        }
+    }
+
     /// Puts a message in the run queue, or in the outbox for another kernel. Returns its vat's backlog there.
     pub fn enqueue(&mut self, kernel: KernelId, message: Message) -> u64 {
         if kernel == self.id {
@@ -211,6 +218,8 @@ impl Mail {
                 Frame::Ping => {}
                 Frame::Flush(batch) => self.streams.send(peer, Frame::Flushed(batch)),
                 Frame::Flushed(batch) => news.flushed = Some(batch),
+                Frame::Ended(time, batch) => news.ended.push((time, batch)),
+                Frame::Border(border) => news.borders.push(*border),
                 Frame::IsLaneEmpty(lane, batch) => self.answer_about_lane(peer, lane, batch),
                 Frame::LaneIsEmpty(lane, batch) => self.home_lanes.clear(lane, batch),
                 Frame::Prompt(message) => self.post_prompt(message),

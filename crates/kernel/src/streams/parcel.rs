@@ -9,7 +9,7 @@ use crate::checkpoint::stored::Stored;
 use crate::collections::encoding::{NUMBER_BYTES_MAX, Reader, append, write_within};
 use crate::messages::message::{Lane, Letter, Message, Sender};
 use crate::messages::txn::{TxnMessage, side_vat};
-use crate::{BatchIndex, Fault, KernelId, PACKET_BYTES_MAX, Packet, Pause, Release};
+use crate::{BatchIndex, Border, Fault, KernelId, PACKET_BYTES_MAX, Packet, Pause, Release, Time};
 
 /// One numbered item of a stream.
 #[derive(Debug, Clone, PartialEq, Eq, Serialize, Deserialize)]
@@ -39,6 +39,10 @@ pub(crate) enum Frame {
     IsLaneEmpty(Lane, BatchIndex),
     /// Answers that.
     LaneIsEmpty(Lane, BatchIndex),
+    /// This batch of the sender has published an actor's end.
+    Ended(Time, BatchIndex),
+    /// Answers that.
+    Border(Box<Border>),
 }
 
 /// In the first byte of a frame with a short layout. Any other begins with its variant's number.

@@ -355,6 +355,7 @@ impl Streams {
         let message = match frame {
             Frame::Limits(_) | Frame::Flush(_) | Frame::Flushed(_) => return true,
             Frame::Backpressure(..) | Frame::Ping | Frame::Ceiling(_) => return true,
+            Frame::Ended(..) | Frame::Border(_) => return true,
             Frame::Pause(pause) => return self.slots.owner(pause.vat.id) == self.id,
             Frame::IsLaneEmpty(lane, _) => return self.slots.owner(lane.to) == self.id,
             Frame::LaneIsEmpty(lane, _) => return self.slots.owner(lane.to) == peer,

@@ -50,7 +50,7 @@ fn place_of(cluster: &Cluster, is_end: bool) -> (usize, (Time, usize), Option<Ev
     let mut places = batches.flat_map(|(kernel, (batch, outputs))| {
         let events = outputs.emitted.iter().enumerate();
         events
-            .filter(|it| it.1.is_end() == is_end)
+            .filter(|it| it.1.is_end() == is_end && !it.1.is_border())
             .map(move |it| (kernel, (batch.time, it.0), it.1.stamp()))
     });
     let place = places.next().unwrap();

@@ -152,9 +152,8 @@ impl Kernels {
 
     /// Ends the redo on every kernel.
     pub fn finish(mut self, cut: &Cut, changed: &[Changed]) -> Result<Vec<Ended>, Error> {
-        let muted =
-            Vec::from_iter(self.members.iter_mut().map(|it| &it.kernel.handler_log().muted));
-        let corrections = events::corrections(cut, &muted);
+        let logs = Vec::from_iter(self.members.iter_mut().map(|it| &*it.kernel.handler_log()));
+        let corrections = events::corrections(cut, &logs);
         let finish = |(mut member, corrections): (Member, Vec<_>)| {
             let own = changed.iter().map(|it| it.request).filter(|it| it.kernel == member.id);
             member.finish(own.collect(), &corrections)?;

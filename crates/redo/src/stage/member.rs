@@ -50,7 +50,8 @@ impl Member {
         let (pressure, may_have_lost) = (kernel.pressure(), cut.may_have_lost(id));
         let mut member =
             Self { id, pressure, kernel, batches, inbox, turns, may_have_lost, results };
-        member.kernel.handler_log().muted = Default::default();
+        let log = member.kernel.handler_log();
+        (log.muted, log.muted_times) = Default::default();
         for ran in cut.beyond(id) {
             member.log_input(events::echo(ran, ends.published))?;
         }

@@ -11,6 +11,7 @@ mod connections;
 mod console;
 mod directives;
 mod earlier_use;
+mod ends;
 mod error;
 mod events;
 mod explain;

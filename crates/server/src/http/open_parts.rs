@@ -1,6 +1,6 @@
 //! Lets a reader of one kernel see all that answered transactions have done there, whichever kernel decided them.
 
-use crank_kernel::{Answer, BatchIndex, KernelId, Query, Subject};
+use crank_kernel::{Answer, BatchIndex, KernelId, Query, StreamPosition, Subject};
 use futures_util::future::try_join_all;
 use tokio::time::{Instant, sleep};
 
@@ -17,7 +17,6 @@ impl ApiState {
         kernel: KernelId,
         subject: Subject,
     ) -> Result<BatchIndex, ApiError> {
-        let deadline = Instant::now() + self.settings.request_timeout;
         let (Answer::Roots(roots), batch) = self.ask(kernel, Query::Roots(subject)).await? else {
             unreachable!("the answer to another question")
         };
@@ -30,17 +29,51 @@ impl ApiState {
             Err(error) => Err(error.about(&format!("an open transaction of kernel {root}"))),
         };
         let awaited = try_join_all(roots.into_iter().map(last_commit)).await?;
+        self.await_frames(kernel, &awaited, "committed a transaction").await
+    }
+
+    /// Waits until a peer has had all that a kernel has sent to it, and the kernel has had the answers.
+    pub(super) async fn await_round_trip(
+        &self,
+        kernel: KernelId,
+        peer: KernelId,
+    ) -> Result<(), ApiError> {
+        for (from, to, deed) in [(kernel, peer, "destroyed an actor"), (peer, kernel, "answered")] {
+            let sent =
+                self.streams_of(from).await?.0.iter().find(|it| it.peer == to).map(|it| it.sent);
+            self.await_frames(to, &[(from, sent)], deed).await?;
+        }
+        Ok(())
+    }
+
+    async fn streams_of(
+        &self,
+        kernel: KernelId,
+    ) -> Result<(Vec<StreamPosition>, BatchIndex), ApiError> {
+        let (Answer::Streams(streams), batch) = self.ask(kernel, Query::Streams).await? else {
+            unreachable!("the answer to another question")
+        };
+        Ok((streams, batch))
+    }
+
+    /// A batch of a kernel that has had the frames of some peers up to these numbers.
+    async fn await_frames(
+        &self,
+        kernel: KernelId,
+        awaited: &[(KernelId, Option<u64>)],
+        deed: &str,
+    ) -> Result<BatchIndex, ApiError> {
+        let deadline = Instant::now() + self.settings.request_timeout;
         loop {
-            let (Answer::Streams(streams), batch) = self.ask(kernel, Query::Streams).await? else {
-                unreachable!("the answer to another question")
-            };
-            let received = |root| streams.iter().find(|it| it.peer == root).map(|it| it.received);
-            match awaited.iter().find(|(root, number)| received(*root) < *number) {
+            let (streams, batch) = self.streams_of(kernel).await?;
+            let received =
+                |peer| streams.iter().find(|it| it.peer == peer).map_or(0, |it| it.received);
+            match awaited.iter().find(|(peer, number)| received(*peer) < number.unwrap_or(0)) {
                 None => return Ok(batch),
                 Some(_) if Instant::now() < deadline => sleep(CATCH_UP_PAUSE).await,
-                Some((root, _)) => {
+                Some((peer, _)) => {
                     return Err(ApiError::unavailable(format!(
-                        "kernel {root} has committed a transaction, and kernel {kernel} has not heard of that yet; try again"
+                        "kernel {peer} has {deed}, and kernel {kernel} has not heard of that yet; try again"
                     )));
                 }
             }

@@ -1,7 +1,7 @@
 //! An actor's view `authorize_feed` decides who reads its events, whether in its feed or in its kernel's stream.
 //!
 //! A name may pass from one actor to the next. Each has the events of that name up to [its end](crank_kernel::Event::is_end), and one that
-//! was destroyed is asked in the state that it had then. An event and an end of one transaction are ordered by [their stamps](EventStamp).
+//! was destroyed is asked in the state that it had then. [`Ends`] says which actor's an event is.
 //!
 //! Without a guard only scopes count. One that names a single actor is for the latest of that name, and for the earlier ones that its
 //! reader has been following. So a name's next owner does not read the events of the last.
@@ -12,8 +12,8 @@ use axum::http::StatusCode;
 use bytes::Bytes;
 use crank_index::{Entry, Place};
 use crank_kernel::{
-    ActorFilter, ActorId, Answer, App, Code, EventStamp, FEED_GUARD, IdPattern, Problem, Query,
-    Subject, Time,
+    ActorFilter, ActorId, Answer, App, BatchIndex, Code, FEED_GUARD, IdPattern, KernelId, Problem,
+    Query, Time,
 };
 use crank_node::{Combined, Freshness, Operation, Reply};
 use crank_trust::{Need, now_ms};
@@ -22,11 +22,10 @@ use serde_json::Value;
 use tokio::time::Instant;
 
 use super::answer::interpret;
+use super::ends::{Ends, Life, NextEnd, Occurrence, earliest_overtaken_by, next_end};
 use super::error::ApiError;
 use super::guard::STREAM_PLACES;
-use super::lookup::{Untold, ask_indexes};
 use super::{ApiState, Pass};
-use crate::indexer::{self, Question};
 
 const CBOR_NULL: &[u8] = &[0xf6];
 /// `null` and `undefined`.
@@ -37,11 +36,13 @@ const READS_AT_ONCE: usize = STREAM_PLACES as usize;
 /// So many predecessors are asked whether a client may open a feed. The owner of a later one gives a later `after`.
 const PREDECESSORS_MAX: usize = 100;
 
-/// What actors have said about the client of one stream. They are asked about their events in order.
+/// What actors have said about the client of one stream.
 pub struct Readership {
     since: Since,
     unguarded_types: HashSet<String>,
-    verdicts: HashMap<ActorId, Verdict>,
+    /// Each with the place that it was asked about.
+    verdicts: HashMap<ActorId, (Place, Verdict)>,
+    ends: Ends,
 }
 
 /// Where a client asks a stream to begin.
@@ -62,6 +63,8 @@ struct Since {
     earliest: Time,
     /// It was by this.
     latest: Time,
+    /// A kernel's last batch before a stream with no cursor began. That needs no clock.
+    opened: Option<(KernelId, BatchIndex)>,
 }
 
 /// What one actor has said.
@@ -80,33 +83,63 @@ enum Leave {
 }
 
 impl Readership {
-    pub fn new(pass: &Pass, beginning: Beginning) -> Self {
+    /// It is given the last batch so far of the kernel whose actors it may follow by name.
+    pub fn new(pass: &Pass, beginning: Beginning, opened: Option<(KernelId, BatchIndex)>) -> Self {
         let made = pass.grant().map(|grant| (grant.issued_ms, grant.doubt_ms));
-        let (unguarded_types, verdicts) = Default::default();
-        Self { since: Since::new(made, beginning, now_ms()), unguarded_types, verdicts }
+        let opened = opened.filter(|_| beginning == Beginning::Default);
+        let since = Since { opened, ..Since::new(made, beginning, now_ms()) };
+        let (unguarded_types, verdicts, ends) = Default::default();
+        Self { since, unguarded_types, verdicts, ends }
     }
 
     pub fn forget_verdicts(&mut self) {
         self.unguarded_types.clear();
         self.verdicts.clear();
+        self.ends = Ends::default();
     }
 
-    /// Fails unless some actor that has had this name since a place lets the client in.
+    /// Must precede the events of each further read.
+    pub fn expect_more(&mut self) {
+        self.ends.expect_more();
+    }
+
+    /// Fails unless some actor lets the client in that may have events after a place.
     pub async fn require(
         api: &ApiState,
         pass: &Pass,
         actor: &ActorId,
-        mut from: Place,
+        from: Place,
     ) -> Result<(), ApiError> {
         let Err(refusal) = ask(api, pass, actor, None).await else { return Ok(()) };
-        for _ in 0..if is_trouble(&refusal) { 0 } else { PREDECESSORS_MAX } {
-            let Some(verdict) = Verdict::of_next_end(api, pass, actor, from).await? else { break };
-            match verdict {
-                Verdict { leave: Ok(_), .. } => return Ok(()),
-                Verdict { end, .. } => from = end.map_or(Place::END, Place::next),
-            }
+        if !is_trouble(&refusal) && Self::has_predecessor(api, pass, actor, from).await? {
+            return Ok(());
         }
         Err(refusal)
+    }
+
+    /// Whether a destroyed actor does so. Its last events may have been published after its end.
+    pub async fn has_predecessor(
+        api: &ApiState,
+        pass: &Pass,
+        actor: &ActorId,
+        after: Place,
+    ) -> Result<bool, ApiError> {
+        if after == Place::END {
+            return Ok(false);
+        }
+        for (mut from, until) in [(after, Place::END), (earliest_overtaken_by(after), after)] {
+            for _ in 0..PREDECESSORS_MAX {
+                if from >= until {
+                    break;
+                }
+                from = match Verdict::of_next_end(api, pass, actor, from).await? {
+                    Some(Verdict { leave: Ok(_), .. }) => return Ok(true),
+                    Some(Verdict { end: Some(end), .. }) => end.next(),
+                    _ => until,
+                };
+            }
+        }
+        Ok(false)
     }
 
     /// Forgets all verdicts, and asks these actors side by side, each about the event at its place.
@@ -123,51 +156,53 @@ impl Readership {
                 asks.map(|(actor, at)| Verdict::on(api, pass, (actor, *at), self.since)),
             );
             for verdict in try_join_all(asks).await? {
-                let (actor, _) = actors.pop_first().expect("it was asked");
-                self.note(actor, verdict);
+                let (actor, place) = actors.pop_first().expect("it was asked");
+                self.note((actor, place), verdict);
             }
             actors.retain(|it, _| !self.is_free(pass, it));
         }
         Ok(())
     }
 
-    /// The verdict on an event. That of an actor which was not destroyed stands until [`renew`](Self::renew), so it holds only
-    /// for the events before the next end.
+    /// The verdict of the actor whose event this is.
     pub async fn verdict(
         &mut self,
         api: &ApiState,
         pass: &Pass,
-        (actor, place): (&ActorId, Place),
+        actor: &ActorId,
+        event: Occurrence,
+    ) -> Result<Verdict, ApiError> {
+        // The first verdict tells whether it matters whose an event is.
+        if !self.verdicts.contains_key(actor) {
+            self.verdict_in(api, pass, actor, Life { place: event.place, after: None }).await?;
+        }
+        let life = match self.is_free(pass, actor) {
+            true => Life { place: event.place, after: None },
+            false => self.ends.life_of(api, pass, actor, event).await?,
+        };
+        self.verdict_in(api, pass, actor, life).await
+    }
+
+    /// That of an actor which was not destroyed stands until an end is met, or until [`renew`](Self::renew).
+    async fn verdict_in(
+        &mut self,
+        api: &ApiState,
+        pass: &Pass,
+        actor: &ActorId,
+        Life { place, after }: Life,
     ) -> Result<Verdict, ApiError> {
         if self.is_free(pass, actor) {
             return Ok(Verdict { end: None, leave: Ok(Leave::NotNeeded) });
         }
-        if let Some(known) =
-            self.verdicts.get(actor).filter(|it| it.end.is_none_or(|end| place <= end))
+        if let Some((from, known)) = self.verdicts.get(actor)
+            && after < Some(*from)
+            && (*from..=known.end.unwrap_or(Place::END)).contains(&place)
         {
             return Ok(known.clone());
         }
         let verdict = Verdict::on(api, pass, (actor, place), self.since).await?;
-        self.note(actor, verdict.clone());
+        self.note((actor, place), verdict.clone());
         Ok(verdict)
-    }
-
-    /// The verdict on an event of an actor's feed, which may have a stamp.
-    pub async fn verdict_in_feed(
-        &mut self,
-        api: &ApiState,
-        pass: &Pass,
-        (actor, place): (&ActorId, Place),
-        stamp: Option<EventStamp>,
-    ) -> Result<Verdict, ApiError> {
-        if let Some(stamp) =
-            stamp.filter(|it| it.may_destroy(actor.address()) && !self.is_free(pass, actor))
-            && let Some(place) = place_by_stamp(api, pass, (actor, place), stamp).await?
-        {
-            // Verdicts are kept only for events that come in order.
-            return Verdict::on(api, pass, (actor, place), self.since).await;
-        }
-        self.verdict(api, pass, (actor, place)).await
     }
 
     /// Whether the client may read all events of this name, whoever has had it.
@@ -175,11 +210,11 @@ impl Readership {
         self.unguarded_types.contains(&actor.actor_type) && !pass.follows_only_by_name(actor)
     }
 
-    fn note(&mut self, actor: &ActorId, verdict: Verdict) {
+    fn note(&mut self, (actor, place): (&ActorId, Place), verdict: Verdict) {
         if matches!(verdict.leave, Ok(Leave::NotNeeded)) {
             self.unguarded_types.insert(actor.actor_type.clone());
         }
-        self.verdicts.insert(actor.clone(), verdict);
+        self.verdicts.insert(actor.clone(), (place, verdict));
     }
 }
 
@@ -191,7 +226,16 @@ impl Since {
         let latest = Time(issued_ms.saturating_add(doubt_ms).min(now_ms).max(issued_ms));
         // Only one that resumes could have a gap.
         let earliest = if beginning == Beginning::Resumed { Time(issued_ms) } else { latest };
-        Self { earliest, latest }
+        Self { earliest, latest, opened: None }
+    }
+
+    /// When an actor has ended, for comparing with these times.
+    fn time_of(self, end: Place) -> Time {
+        match self.opened.filter(|(kernel, _)| *kernel == end.kernel) {
+            Some((_, batch)) if end.batch <= batch => Place::START.time,
+            Some(_) => Place::END.time,
+            None => end.time,
+        }
     }
 
     /// For the events of a predecessor that had ended by the latest time. They are left out, but never in silence from its follower.
@@ -258,7 +302,7 @@ impl Verdict {
                     return Self::new(Some(place), ask(api, pass, actor, Some(record)).await)
                         .map(Some);
                 }
-                NextEnd::Lost(verdict) => return Ok(Some(verdict)),
+                NextEnd::Lost(until, why) => return Ok(Some(Self::lost(actor, until, &why))),
             }
         }
     }
@@ -273,86 +317,29 @@ impl Verdict {
         let end = match next_end(api, pass, actor, place).await? {
             NextEnd::None => return Ok(None),
             NextEnd::At(Entry { place, .. }, _) => place,
-            NextEnd::Lost(verdict) => return Ok(Some(verdict)),
+            NextEnd::Lost(until, why) => return Ok(Some(Self::lost(actor, until, &why))),
         };
-        let is_anothers = end.time <= since.latest
+        let ended = since.time_of(end);
+        let is_anothers = ended <= since.latest
             && (exists(api, pass, actor).await?
                 || !matches!(next_end(api, pass, actor, end.next()).await?, NextEnd::None));
         let leave = match is_anothers {
-            true => Err(since.refusal(actor, end.time).into()),
+            true => Err(since.refusal(actor, ended).into()),
             false => Ok(Leave::NotNeeded),
         };
         Ok(Some(Self { end: Some(end), leave }))
+    }
+
+    /// The refusal of all events that the index knows nothing about.
+    fn lost(actor: &ActorId, until: Place, why: &str) -> Self {
+        let detail = format!("{why}, so nobody knows whose events {actor} had until then");
+        Self { end: Some(until), leave: Err(Problem::new(Code::CursorExpired, detail).into()) }
     }
 
     fn new(end: Option<Place>, leave: Result<Leave, ApiError>) -> Result<Self, ApiError> {
         match leave {
             Err(error) if is_trouble(&error) => Err(error),
             leave => Ok(Self { end, leave }),
-        }
-    }
-}
-
-/// What the index knows of the first end of a name from some place on.
-enum NextEnd {
-    None,
-    /// Its record is the last state.
-    At(Entry, Option<EventStamp>),
-    /// The refusal of all events that it knows nothing about.
-    Lost(Verdict),
-}
-
-async fn next_end(
-    api: &ApiState,
-    pass: &Pass,
-    actor: &ActorId,
-    from: Place,
-) -> Result<NextEnd, ApiError> {
-    let deadline = Instant::now() + api.settings.request_timeout;
-    let kernel = api.kernel_of_named(actor).await?;
-    let at_least = api.latest_batch(kernel).await?;
-    let question = Question::NextEnd { kernel, at_least, actor: actor.clone(), from };
-    let end = |it| if let indexer::Answer::NextEnd(end) = it { Some(end) } else { None };
-    match ask_indexes(api, (kernel, pass.principal()), question, end, deadline).await {
-        Ok(None) => Ok(NextEnd::None),
-        Ok(Some(Entry { place, record })) => {
-            let (stamp, last_state) = EventStamp::split(&record);
-            Ok(NextEnd::At(Entry { place, record: record.slice_ref(last_state) }, stamp))
-        }
-        Err(Untold::Lost(why, until)) => {
-            let detail = format!("{why}, so nobody knows whose events {actor} had until then");
-            let leave = Err(Problem::new(Code::CursorExpired, detail).into());
-            Ok(NextEnd::Lost(Verdict { end: Some(until), leave }))
-        }
-        Err(untold) => Err(untold.into_error(kernel)),
-    }
-}
-
-/// Where another kernel's event stands among the ends of a name, if its own transaction has made some of those.
-async fn place_by_stamp(
-    api: &ApiState,
-    pass: &Pass,
-    (actor, published): (&ActorId, Place),
-    stamp: EventStamp,
-) -> Result<Option<Place>, ApiError> {
-    let kernel = api.kernel_of_named(actor).await?;
-    if kernel == published.kernel {
-        return Ok(None);
-    }
-    api.await_commits(kernel, Subject::Events).await?;
-    let (mut from, mut after_own) = (Place { time: stamp.since(), ..Place::START }, None);
-    loop {
-        let (place, end) = match next_end(api, pass, actor, from).await? {
-            NextEnd::None => return Ok(after_own),
-            NextEnd::At(Entry { place, .. }, end) => (place, end),
-            NextEnd::Lost(_) => return Ok(Some(from)),
-        };
-        from = place.next();
-        match end.and_then(|end| stamp.precedes(end)) {
-            Some(true) => return Ok(Some(place)),
-            Some(false) => after_own = Some(from),
-            None if after_own.is_some() => return Ok(after_own),
-            None => {}
         }
     }
 }

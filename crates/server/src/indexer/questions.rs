@@ -4,7 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use crank_index::{
-    Audience, Edges, Entry, Index, KeyState, Page, Place, StoreError, Stretch, Unanswered,
+    Audience, Edges, EndsAround, Entry, Index, KeyState, Page, Place, StoreError, Stretch,
+    Unanswered,
 };
 use crank_kernel::{
     ActorId, BatchIndex, BranchBooks, Command, KernelId, KeyDigest, Query, RequestId,
@@ -49,12 +50,13 @@ pub enum Question {
         batch: BatchIndex,
         actor: ActorId,
     },
-    /// The first end of an actor that is not before a place.
-    NextEnd {
+    /// The ends of a name on both sides of a place, and since another.
+    Ends {
         kernel: KernelId,
         at_least: BatchIndex,
         actor: ActorId,
-        from: Place,
+        since: Place,
+        at: Place,
     },
     /// Runs for the asker's gap.
     Stretch(KernelId, Edges),
@@ -78,7 +80,7 @@ pub enum Answer {
     Pages(Vec<Result<Page, Unanswered>>),
     Busy,
     Branch(Option<BranchBooks>),
-    NextEnd(Result<Option<Entry>, Unanswered>),
+    Ends(Result<EndsAround, Unanswered>),
     Stretch(Result<Stretch, Unanswered>),
     Lacks(bool),
     UsedBeforeUpgrade(Result<bool, Unanswered>),
@@ -100,10 +102,10 @@ impl Indexer {
                 };
                 self.read(read).await
             }
-            Question::NextEnd { kernel, at_least, actor, from } => {
+            Question::Ends { kernel, at_least, actor, since, at } => {
                 self.catch_up(vec![(kernel, at_least)], Place::START).await;
-                self.read(move |it| Answer::NextEnd(it.next_end((kernel, at_least), &actor, from)))
-                    .await
+                let ends = move |it: &Index| it.ends_around((kernel, at_least), &actor, since, at);
+                self.read(move |index| Answer::Ends(ends(index))).await
             }
             Question::Stretch(kernel, edges) => {
                 let read =

@@ -10,6 +10,7 @@ mod feeds;
 mod folders;
 mod limits;
 mod lists;
+mod owners;
 mod peers;
 mod readers;
 mod restores;

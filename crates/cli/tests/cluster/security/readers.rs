@@ -9,7 +9,6 @@ use serde_json::{Value, json};
 
 use super::{Tls, Token, connect, document, refusal};
 use crate::events::{frames, perform, puppets};
-use crate::mishaps::{Mishap, Mishaps};
 use crate::stage::{CALM, body, crank, setup};
 
 fn start() -> Cluster {
@@ -41,7 +40,7 @@ fn a_token_learns_only_of_the_requests_that_it_could_have_made() {
     }
 }
 
-fn start_diaries(kernels: u32) -> Cluster {
+pub fn start_diaries(kernels: u32) -> Cluster {
     let app = crank_project::app_in("crates/cli/tests/cluster/security/diary");
     setup(1, kernels)
         .shape(1, kernels, 1)
@@ -96,7 +95,7 @@ fn follow_topics_after(cluster: &Cluster, cursor: &str) -> impl Iterator<Item = 
 }
 
 /// An error has null for a topic.
-fn follow(cluster: &Cluster, path: &str) -> impl Iterator<Item = Value> + use<> {
+pub fn follow(cluster: &Cluster, path: &str) -> impl Iterator<Item = Value> + use<> {
     let eve = Token::new(cluster, "--principal eve --scope */*/*");
     let mut stream = connect(cluster, 1);
     let head = format!("GET {path} HTTP/1.1\r\nhost: node");
@@ -251,52 +250,6 @@ fn each_recipient_that_a_transaction_destroys_has_the_events_of_its_time_in_orde
             "the root is on {root}, and the writer on {writer}"
         );
     }
-}
-
-/// This is expected to fail. See `journal/bugs/transactions-event-goes-to-the-wrong-owner.md`.
-#[test]
-#[should_panic(expected = "the earlier owner is refused")]
-fn an_owner_resumes_between_its_end_and_an_event_that_was_published_later() {
-    let cluster = start_diaries(2);
-    let [ada, bob] = ["ada", "bob"]
-        .map(|it| Token::new(&cluster, &format!("--principal {it} --scope locker/*/*")));
-    let [root, writer, first, second] =
-        [(0, "fan", "r"), (1, "fan", "w"), (0, "locker", "x"), (0, "locker", "y")]
-            .map(|(kernel, actor_type, stem)| cluster.id_on(kernel, actor_type, stem).unwrap());
-    cluster.send(&Request::call("locker", &first, "take").args(&"ada").unwrap()).unwrap();
-    cluster
-        .send(&Request::call("fan", &root, "handOver").args(&(writer, &first, second)).unwrap())
-        .unwrap();
-    let path = format!("/v1/feeds/locker/{first}?follow=false");
-    let taken = &frames(&bob.get(&cluster, 1, &path).body)[0];
-    assert_eq!(taken["topic"], "taken");
-    let resumed =
-        ada.get(&cluster, 1, &format!("{path}&after={}", taken["cursor"].as_str().unwrap()));
-    assert_ne!(resumed.status, 403, "the earlier owner is refused");
-}
-
-/// This is expected to fail. See `journal/bugs/next-owner-reads-earlier-events.md`.
-#[test]
-#[should_panic(expected = "the next owner has read the letter")]
-fn an_event_from_a_kernel_whose_clock_is_ahead_stays_with_its_owner() {
-    let app = crank_project::app_in("crates/cli/tests/cluster/security/diary");
-    let setup = setup(2, 2).shape(2, 2, 1).without_app().app(app).flags(["--secure"]);
-    let mut cluster = setup.start().unwrap();
-    let [slow, fast] = [0, 1].map(|kernel| {
-        let node = cluster.leader(kernel).unwrap();
-        Mishaps::of(&mut cluster, node)
-    });
-    let [locker, fan] =
-        [(0, "locker"), (1, "fan")].map(|(kernel, it)| cluster.id_on(kernel, it, "x").unwrap());
-    let call = |method| Request::call("locker", &locker, method);
-    cluster.send(&call("take").args(&"ada").unwrap()).unwrap();
-    fast.set(Mishap::ClockAheadSeconds, 120);
-    cluster.send(&Request::call("fan", &fan, "writeTo").args(&locker).unwrap()).unwrap();
-    cluster.send(&call("leave")).unwrap();
-    slow.set(Mishap::ClockAheadSeconds, 120);
-    cluster.send(&call("take").args(&"eve").unwrap()).unwrap();
-    let first = follow(&cluster, &format!("/v1/feeds/locker/{locker}")).next().unwrap();
-    assert_ne!(first, "letter", "the next owner has read the letter");
 }
 
 #[test]

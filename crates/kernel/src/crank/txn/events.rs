@@ -1,18 +1,22 @@
-//! An event for an actor that the same transaction destroys.
+//! An event for an actor that a transaction destroys.
 //!
 //! Feeds tell [whose an event is](crate::crank::last_state) by whether it was published before that actor's end. Each kernel publishes
 //! at its own commit, so only two on one kernel are in the order of the program. A root that finds that an event and an end for the
 //! same name may be on different kernels therefore starts again. That attempt makes its calls in turn, and gives each end and each such
 //! event a [stamp](EventStamp), by which readers order the two. No event moves, so an emitter's events keep their order.
+//!
+//! A part publishes when its `Commit` comes, and by then a later transaction may have destroyed the recipient, or have addressed the
+//! successor. So what it publishes is [backdated](Backdate) to the root's decision.
 
 use crank_abi::Address;
 
 use crate::api::name_set::Names;
 use crate::crank::Crank;
 use crate::guest::Halt;
+use crate::messages::message::Message;
 use crate::messages::names::EventNames;
 use crate::messages::txn::Setback;
-use crate::{EventLog, EventStamp};
+use crate::{Backdate, EncodedEvent, EventLog, EventStamp, Fault, Source, Time};
 
 impl Crank<'_> {
     /// The stamp of an event that is emitted now, if it needs one.
@@ -63,6 +67,28 @@ impl Crank<'_> {
         if !both.is_empty() {
             self.start_stamping(parts.ended | own.ended);
         }
+    }
+
+    /// Has the events of the part that this message commits count at the time of its decision.
+    #[inline(never)]
+    pub(super) fn backdate_events(&mut self, commit: &Message, decided: Time) -> Result<(), Fault> {
+        // A commit of format 7 has no time.
+        let (Source::Delivery(crank), true) = (commit.open()?.source, decided != Time(u64::MAX))
+        else {
+            return Ok(());
+        };
+        let (events, decision) = (&mut self.work.effects.events, Some(crank));
+        if events.iter().any(EncodedEvent::is_end) {
+            // An end must keep its order with all that its own kernel publishes for that name, whatever the root's clock says.
+            let time = decided.max(self.work.scope.record.locked_at).min(self.state.head.time);
+            events.backdate(|_| Some(Backdate { time, position: None, decision }));
+        } else {
+            let position = Some((crank.kernel, crank.batch, 0));
+            events.backdate(|it| {
+                it.is_addressed().then_some(Backdate { time: decided, position, decision })
+            });
+        }
+        Ok(())
     }
 
     #[cold]

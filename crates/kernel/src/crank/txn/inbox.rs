@@ -45,7 +45,7 @@ impl Crank<'_> {
             self.change_draft(|draft| draft.drop_calls(|it| commit.dropped.contains(it)));
             self.log_decision(Some(message.sent()))?;
         }
-        self.commit_part(commit)
+        self.commit_part(message, commit)
     }
 
     #[inline(never)]

@@ -7,6 +7,7 @@ use crank_abi::{Failure, FailureKind, VatId};
 use crate::api::rules::PART_BYTES_MAX;
 use crate::crank::Crank;
 use crate::guest::Halt;
+use crate::messages::message::Message;
 use crate::messages::refusals::Locking;
 use crate::messages::txn::{Commit, Setback, TxnMessage};
 use crate::state::State;
@@ -149,6 +150,7 @@ impl Crank<'_> {
     /// Applies what the part in the scope has saved.
     pub(super) fn commit_part(
         &mut self,
+        message: &Message,
         Commit { dropped, is_leg, decided, .. }: &Commit,
     ) -> Result<(), Fault> {
         let record = &mut self.work.scope.record;
@@ -157,6 +159,9 @@ impl Crank<'_> {
         // They have their own commits.
         record.peers.clear();
         self.redo(prepared)?;
+        if !self.work.effects.events.is_empty() {
+            self.backdate_events(message, *decided)?;
+        }
         self.work.scope.run.decided = Some(*decided);
         self.settle_callees(None)?;
         // Only the root may say so, since all parts must count or none.

@@ -3,7 +3,7 @@
 use crank_abi::VatId;
 
 use crate::admission::limits::{Culprits, Limits};
-use crate::{BatchIndex, Release};
+use crate::{BatchIndex, Border, Release, Time};
 
 /// What a peer tells of itself.
 #[derive(Default)]
@@ -14,4 +14,7 @@ pub(crate) struct News {
     pub releases: Vec<(String, Release)>,
     /// The vats of this kernel's branches that it has paused.
     pub paused: Vec<VatId>,
+    /// Its batches that have published ends, and its answers about ours.
+    pub ended: Vec<(Time, BatchIndex)>,
+    pub borders: Vec<Border>,
 }

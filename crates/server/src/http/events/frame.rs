@@ -8,6 +8,7 @@ use crank_index::Place;
 use crank_json::{write_json, write_string};
 use crank_kernel::{ActorId, BatchIndex, Cursor, Event, KernelId, Published, Time};
 
+use crate::http::ends::Occurrence;
 use crate::http::error::ApiError;
 
 const FRAME_BYTES_USUAL: usize = 384;
@@ -20,8 +21,7 @@ pub const END: Bytes = Bytes::from_static(b": end\n\n");
 /// One event, written once for all who listen.
 pub struct Frame {
     pub cursor: Cursor,
-    /// Among the events of all kernels.
-    pub place: Place,
+    pub occurrence: Occurrence,
     pub actor: ActorId,
     pub topic: String,
     pub text: Vec<u8>,
@@ -30,13 +30,19 @@ pub struct Frame {
 impl Frame {
     pub fn new(
         kernel: KernelId,
-        Published { cursor, batch, time, position, event }: Published,
+        Published { cursor, batch, time, position, backdate, event }: Published,
     ) -> Self {
         let mut text = begin(cursor, (kernel, batch, time));
         finish(&mut text, &event);
+        // A kernel's feed keeps no crank.
+        let event = Event { crank: Event::NO_CRANK, ..event };
         Self {
             cursor,
-            place: Place { time, kernel, batch, position },
+            occurrence: Occurrence::new(
+                Place { time, kernel, batch, position },
+                (backdate, None),
+                &event,
+            ),
             actor: event.actor,
             topic: event.topic,
             text,

@@ -127,7 +127,7 @@ async fn open(
         Some(cursor) if cursor.number == 0 => Beginning::Chosen,
         Some(_) => Beginning::Resumed,
     };
-    let readership = Readership::new(&pass, beginning);
+    let readership = Readership::new(&pass, beginning, Some((kernel, first.batch)));
     let (cursor, last_sent) = (first.after, Instant::now());
     Ok(stream::respond(Arc::clone(&api), pass.clone(), move |out| {
         Listener {
@@ -188,7 +188,7 @@ impl Listener {
     async fn pass_on(&mut self, frames: Vec<Arc<Frame>>) -> Result<(), ApiError> {
         let emitters = frames.iter().rev().filter(|it| self.wants(it));
         // Each is left with the place of its first.
-        let emitters = emitters.map(|it| (&it.actor, it.place)).collect();
+        let emitters = emitters.map(|it| (&it.actor, it.occurrence.place)).collect();
         let waiting = self.outbox.hold(frames.iter().map(|it| it.text.len()).sum())?;
         self.readership.renew(&self.api, &self.pass, emitters).await?;
         self.api.guard.ready().await;
@@ -200,7 +200,7 @@ impl Listener {
             let verdict = match self.wants(&frame) {
                 true => Some(
                     self.readership
-                        .verdict(&self.api, &self.pass, (&frame.actor, frame.place))
+                        .verdict(&self.api, &self.pass, &frame.actor, frame.occurrence)
                         .await?,
                 ),
                 false => None,

@@ -68,8 +68,6 @@ struct Listener {
     /// How far it has read, and how far the client knows that it has.
     cursor: Cursor,
     told: Option<Cursor>,
-    /// A predecessor's events may then come after its successor's.
-    has_met_stamp: bool,
     /// The actor that has the name now has refused the client.
     is_refused: bool,
     out: mpsc::Sender<Bytes>,
@@ -124,7 +122,12 @@ async fn open(
                 Some(it) if it == Cursor::starting_after(it.place()) => Beginning::Chosen,
                 Some(_) => Beginning::Resumed,
             };
-            (kernel, Audience::of([&actor]), Feed::Own(actor, Readership::new(&pass, beginning)))
+            let opened = match pass.follows_only_by_name(&actor) {
+                true => Some((kernel, api.latest_batch(kernel).await?)),
+                false => None,
+            };
+            let readership = Readership::new(&pass, beginning, opened);
+            (kernel, Audience::of([&actor]), Feed::Own(actor, readership))
         }
         Some(_) => return Err(wide::misplaced_app()),
     };
@@ -166,7 +169,6 @@ async fn open(
             topic,
             cursor,
             told: given,
-            has_met_stamp: false,
             is_refused: false,
             out,
             last_sent,
@@ -185,9 +187,7 @@ async fn open(
             }
         };
         let ending = ending.await;
-        if listener.has_met_stamp
-            && ending.as_ref().is_err_and(|it| it.status() == StatusCode::FORBIDDEN)
-        {
+        if ending.as_ref().is_err_and(|it| it.status() == StatusCode::FORBIDDEN) {
             listener.finish_predecessors().await?;
         }
         ending
@@ -204,11 +204,14 @@ impl Listener {
         Ok(())
     }
 
-    /// Precedes a successor's refusal. The transaction that has destroyed its predecessor may have published that one's events later.
+    /// Precedes a successor's refusal. Another kernel or a recovery may have published a predecessor's events later.
     async fn finish_predecessors(&mut self) -> Result<(), ApiError> {
         let Feed::Own(actor, _) = &self.feed else { return Ok(()) };
         self.cursor =
             self.told.filter(|it| it.place() > self.cursor.place()).unwrap_or(self.cursor);
+        if !Readership::has_predecessor(&self.api, &self.pass, actor, self.cursor.place()).await? {
+            return Ok(());
+        }
         self.is_refused = true;
         let ends = frontier::ends(&self.api, Some(self.pass.principal())).await?;
         let mut reader =
@@ -287,6 +290,9 @@ impl Listener {
     ) -> Result<(), ApiError> {
         self.api.guard.ready().await;
         self.pass.check()?;
+        if let Feed::Own(_, readership) = &mut self.feed {
+            readership.expect_more();
+        }
         let (mut chunk, mut ending) = (Vec::new(), Ok(()));
         for frame in frames {
             // A filter may pass over a whole round, in which nothing else would yield.
@@ -326,26 +332,23 @@ impl Listener {
 
     async fn is_shown(
         &mut self,
-        Frame { cursor, event, stamp, .. }: &Frame,
+        Frame { cursor, event, occurrence, .. }: &Frame,
     ) -> Result<bool, ApiError> {
-        let (place, subject) = (cursor.place(), crank_kernel::Event::subject(&event.topic));
-        let is_wanted = place > self.cursor.place()
+        let subject = crank_kernel::Event::subject(&event.topic);
+        let is_wanted = cursor.place() > self.cursor.place()
             && !event.is_end()
             && self.topic.as_ref().is_none_or(|topic| topic == subject || *topic == event.topic);
         match &mut self.feed {
             Feed::Wide(feed) => Ok(is_wanted && feed.holds(&self.api, event).await?),
             Feed::Own(actor, _) if !event.feeds().contains(actor) => Ok(false),
             Feed::Own(actor, readership) => {
-                self.has_met_stamp |= stamp.is_some_and(|it| it.may_destroy(actor.address()));
                 if event.is_end() {
                     readership.forget_verdicts();
                 }
                 if !is_wanted || !self.pass.hears(actor, subject) {
                     return Ok(false);
                 }
-                let verdict = readership
-                    .verdict_in_feed(&self.api, &self.pass, (actor, place), *stamp)
-                    .await?;
+                let verdict = readership.verdict(&self.api, &self.pass, actor, *occurrence).await?;
                 if self.is_refused {
                     verdict.admits_to_predecessor()
                 } else {

@@ -6,13 +6,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crank_index::{Audience, Cursor, Entry, Forked, Merge, Page, Place, Unanswered, rfc3339};
-use crank_kernel::{BatchIndex, Code, DeliveryId, Event, EventStamp, KernelId, Problem};
+use crank_kernel::{Backdate, BatchIndex, Code, DeliveryId, Event, EventStamp, KernelId, Problem};
 use crank_node::NodeId;
 use crank_node::excerpt::decode_event;
 use futures_util::future::{OptionFuture, join_all};
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::http::ApiState;
+use crate::http::ends::Occurrence;
 use crate::http::error::ApiError;
 use crate::http::events::frame;
 use crate::http::guard::{Outbox, Places};
@@ -42,7 +43,7 @@ pub struct Round {
 pub struct Frame {
     pub cursor: Cursor,
     pub event: Event,
-    pub stamp: Option<EventStamp>,
+    pub occurrence: Occurrence,
     pub text: Vec<u8>,
 }
 
@@ -392,6 +393,8 @@ impl Frame {
             frame::name_recipients(&mut text, &event.recipients);
         }
         frame::finish(&mut text, &event);
-        Ok(Self { cursor, event, stamp: EventStamp::split(record).0, text })
+        let dates = (Backdate::split(record).0, EventStamp::split(record).0);
+        let occurrence = Occurrence::new(*place, dates, &event);
+        Ok(Self { cursor, event, occurrence, text })
     }
 }

@@ -50,8 +50,28 @@ export class Hall {
 
 @actor
 export class Fan {
-  @method writeTo(locker: string): void {
-    ctx.emitTo(Locker, [locker], "letter", null);
+  @method writeToBoth([locker, tray, number]: [string, string, number]): void {
+    ctx.emitTo(Locker, [locker], "letter", number);
+    ctx.emitTo(Tray, [tray], "letter", number);
+  }
+
+  @method async dictate([writer, lockers, number]: [string, string[], number]): Promise<void> {
+    await ctx.actor(Fan, writer).number([lockers, number]);
+  }
+
+  @method async passOn(locker: string): Promise<void> {
+    await ctx.actor(Locker, locker).leave();
+    await ctx.actor(Locker, locker).take("bob");
+  }
+
+  @method async dictateFirst([writer, locker]: [string, string]): Promise<void> {
+    await ctx.actor(Fan, writer).number([[locker], 1]);
+    ctx.actor(Fan, ctx.id).passOn(locker).send();
+  }
+
+  @method async passOnFirst([, locker]: [string, string]): Promise<void> {
+    await this.passOn(locker);
+    ctx.actor(Fan, ctx.id).number([[locker], 1]).send();
   }
 
   @method number([lockers, number]: [string[], number]): void {

@@ -1,0 +1,76 @@
+//! Where the events count that only the redo has emitted.
+//!
+//! They are published after all that survive, but an event is its owner's by where it stands among the ends of a name. So each
+//! is [backdated](Backdate) to the time of its step. Those of one kernel keep the redo's order with that kernel's ends, old or new.
+
+use std::collections::VecDeque;
+
+use crank_kernel::{Backdate, EncodedEvent, EventStamp, Time};
+use rustc_hash::FxHashMap;
+
+/// An actor's type and id.
+type Name<'a> = (&'a str, &'a str);
+
+/// It is shown one kernel's old events, and then that kernel's new ones, each in order.
+pub struct Backdates<'a> {
+    /// The kernel's time at the cut.
+    earliest: Time,
+    feeds: FxHashMap<Name<'a>, Feed>,
+}
+
+/// What one kernel has for one name.
+#[derive(Default)]
+struct Feed {
+    /// The old ends that the redo has yet to repeat.
+    ends: VecDeque<Backdate>,
+    last_old: Time,
+    last_new: Time,
+}
+
+impl<'a> Backdates<'a> {
+    pub fn new(earliest: Time) -> Self {
+        Self { earliest, feeds: FxHashMap::default() }
+    }
+
+    /// Notes an event that keeps its place.
+    pub fn note_old(&mut self, event: EncodedEvent<'a>, place: Backdate) {
+        for name in names(event) {
+            let feed = self.feeds.entry(name).or_default();
+            feed.last_old = feed.last_old.max(place.time);
+            feed.ends.extend(event.is_end().then_some(place));
+        }
+    }
+
+    /// That of an end of the redo. Nothing if an old one stands for it.
+    pub fn of_end(
+        &mut self,
+        end: EncodedEvent<'a>,
+        time: Time,
+        stamp: Option<EventStamp>,
+    ) -> Option<Backdate> {
+        let feed = self.feeds.entry(names(end).next()?).or_default();
+        if let Some(old) = feed.ends.pop_front() {
+            feed.last_new = feed.last_new.max(old.time);
+            return None;
+        }
+        let since = stamp.map_or(self.earliest, |it| it.since().max(self.earliest));
+        feed.last_new = time.max(since).max(feed.last_old).max(feed.last_new);
+        Some(Backdate::to(feed.last_new))
+    }
+
+    /// That of any other event of the redo that is to be published.
+    pub fn of_event(&mut self, event: EncodedEvent<'a>, time: Time) -> Backdate {
+        let feeds = || names(event).filter_map(|name| self.feeds.get(&name));
+        let time = feeds().map(|it| it.last_new).fold(time.max(self.earliest), Ord::max);
+        let next_end = feeds().filter_map(|it| it.ends.front()).min_by_key(|it| it.time);
+        let backdate = next_end.copied().filter(|it| it.time <= time).unwrap_or(Backdate::to(time));
+        for name in names(event) {
+            self.feeds.entry(name).or_default().last_new = backdate.time;
+        }
+        backdate
+    }
+}
+
+fn names(event: EncodedEvent<'_>) -> impl Iterator<Item = Name<'_>> {
+    event.feeds().map(|it| (it.actor_type, it.id))
+}
