@@ -1,7 +1,8 @@
 //! Where the events count that only the redo has emitted.
 //!
 //! They are published after all that survive, but an event is its owner's by where it stands among the ends of a name. So each
-//! is [backdated](Backdate) to the time of its step. Those of one kernel keep the redo's order with that kernel's ends, old or new.
+//! is [backdated](Backdate) to the time of its step. An actor's own events also keep the redo's order with its ends, old or new.
+//! Those that are addressed to it do not, since a redo keeps no order among steps that use different actors.
 
 use std::collections::VecDeque;
 
@@ -23,8 +24,11 @@ pub struct Backdates<'a> {
 struct Feed {
     /// The old ends that the redo has yet to repeat.
     ends: VecDeque<Backdate>,
+    /// The time of its last own event or end: of the old ones, and of the redo's so far.
     last_old: Time,
     last_new: Time,
+    /// That of the step which has made the redo's last end.
+    last_destroyed: Time,
 }
 
 impl<'a> Backdates<'a> {
@@ -34,7 +38,7 @@ impl<'a> Backdates<'a> {
 
     /// Notes an event that keeps its place.
     pub fn note_old(&mut self, event: EncodedEvent<'a>, place: Backdate) {
-        for name in names(event) {
+        for name in names(event).filter(|_| event.is_end() || !event.is_addressed()) {
             let feed = self.feeds.entry(name).or_default();
             feed.last_old = feed.last_old.max(place.time);
             feed.ends.extend(event.is_end().then_some(place));
@@ -49,6 +53,7 @@ impl<'a> Backdates<'a> {
         stamp: Option<EventStamp>,
     ) -> Option<Backdate> {
         let feed = self.feeds.entry(names(end).next()?).or_default();
+        feed.last_destroyed = time;
         if let Some(old) = feed.ends.pop_front() {
             feed.last_new = feed.last_new.max(old.time);
             return None;
@@ -60,11 +65,14 @@ impl<'a> Backdates<'a> {
 
     /// That of any other event of the redo that is to be published.
     pub fn of_event(&mut self, event: EncodedEvent<'a>, time: Time) -> Backdate {
+        let is_own = !event.is_addressed();
         let feeds = || names(event).filter_map(|name| self.feeds.get(&name));
-        let time = feeds().map(|it| it.last_new).fold(time.max(self.earliest), Ord::max);
-        let next_end = feeds().filter_map(|it| it.ends.front()).min_by_key(|it| it.time);
-        let backdate = next_end.copied().filter(|it| it.time <= time).unwrap_or(Backdate::to(time));
-        for name in names(event) {
+        let followed = feeds().filter(|it| is_own || it.last_destroyed <= time);
+        let time = followed.map(|it| it.last_new).fold(time.max(self.earliest), Ord::max);
+        let mut next_ends = feeds().filter_map(|it| it.ends.front().copied());
+        let passed = next_ends.find(|end| end.time == time || is_own && end.time < time);
+        let backdate = passed.unwrap_or(Backdate::to(time));
+        for name in names(event).filter(|_| is_own) {
             self.feeds.entry(name).or_default().last_new = backdate.time;
         }
         backdate

@@ -204,7 +204,8 @@ impl<'a> EncodedEvent<'a> {
         Backdate::split(self.bytes).0
     }
 
-    pub(crate) fn is_addressed(self) -> bool {
+    /// Whether it has recipients.
+    pub fn is_addressed(self) -> bool {
         self.entry.is_addressed
     }
 
