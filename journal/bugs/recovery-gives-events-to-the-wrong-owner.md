@@ -1,9 +1,17 @@
-# After a forced recovery, events go to the wrong owner of a name
+# After a forced recovery, events went to the wrong owner of a name
 
-Found by an independent check of the kernel. **Open,** with no test yet.
+**Fixed.** An independent check of the kernel found it.
 
-**How it showed.** A guarded inbox is sent an event and destroyed, and its successor is sent another. One of the two kernels loses its batches, and all is redone. If it was the emitter's, the successor reads the first event. If it was the inbox's, the successor no longer has the second, and gets no retraction. The report lists nothing.
+**How it showed.** A guarded inbox is sent an event and destroyed, and its successor is sent another. One of the two kernels loses its batches, and all is redone. If it was the emitter's, the successor read the first event. If it was the inbox's, the successor no longer had the second. The report listed nothing.
 
-**Cause,** by reading. `corrections` in the redo publishes what only the redo has emitted, ends of actors too, after every event that survives. An event that survives keeps its first stamp, which no stamp of the redo matches.
+**Cause.** `corrections` published what only the redo had emitted, ends of actors too, after every event that survives. An event that survives kept its first stamp, which no stamp of the redo matched. A retraction likewise went to whoever had the name last.
 
-**To try.** If an end of a name is new, or an event before one, retract that name's later events and ends, and publish them again in the redo's order.
+**Fix.** Each correction has a `Backdate`, by which readers tell its owner. A retraction counts at the place of its event. A new event or end counts at the time of its step (`redo/src/backdates.rs`). A stamp of the redo is rewritten to that of the first run, if any event of its transaction survives. An end that survives is not published again.
+
+To retract a name's later events and publish them anew would not have done: the old ones stay in the feed, where the wrong owner reads them.
+
+**A wrong guess.** The first version kept the redo's order among all of one kernel's events. But a redo runs steps that use different actors side by side, so an addressed event passed its recipient's end.
+
+**Its limit.** Only the time at which a lost step began is known. So an addressed event and a `destroy` that were under way at once can change places, if either was lost.
+
+**Test.** `a_recovery_gives_each_event_to_its_owner_whether_that_or_the_end_was_lost`.

@@ -10,9 +10,9 @@ A transaction had another kernel's actor address an event to an inbox, and then 
 
 **Fix.** No event moves. Parts tell the root, by one bit for each name, whom they have addressed and destroyed. If the two may meet across kernels, the root starts again. That attempt makes its calls in turn, and stamps each end and each such event with the transaction and the number of `destroy`s before it (`crank/txn/events.rs`, `api/event_stamp.rs`). A reader finds that transaction's ends of its own name, and compares the numbers (`place_by_stamp`). A shared bit costs only an attempt or a look-up, and clocks play no part.
 
-A predecessor's event may thus stand after its successor's. So a stream that has met a stamp sends the predecessor's remaining events before it ends with the successor's 403. A redo compares events without their stamps.
+A predecessor's event may thus stand after its successor's. So a stream sends the predecessor's remaining events before it ends with the successor's 403. A redo compares events without their stamps.
 
-**What is left.** If the earlier owner connects with a cursor between the end and such a late event, it gets 403 as for any cursor after its end. An earlier cursor gives it the event, and no later owner reads that. `an_owner_resumes_between_its_end_and_an_event_that_was_published_later` is expected to fail. [Clocks that differ](next-owner-reads-earlier-events.md) still confuse separate requests.
+**A resumed stream.** The earlier owner got 403 if it connected with a cursor between the end and such a late event, and so missed that. A feed now also opens for an actor that has ended up to 15 minutes before the cursor. The test is `an_owner_resumes_between_its_end_and_an_event_that_was_published_later`.
 
 **Cost.** Such a transaction makes two attempts, and so does a few in a hundred of those that destroy one actor and address another on different kernels. It makes another if a destroyed actor's clock is behind the root's. A reader makes a few more look-ups for each stamped event. A part that has addressed an event sends a few more bytes.
 
