@@ -6,6 +6,7 @@ mod phase;
 mod promotion;
 mod proposal;
 mod records;
+mod stock;
 mod tokens;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,7 +20,7 @@ use crank_audit::{
     SnapshotCut, Sources,
 };
 use crank_control::Map;
-use crank_kernel::{Generation, Hash, Optimize};
+use crank_kernel::{Generation, Hash, Optimize, Time};
 use crank_node::NodeId;
 use crank_redo::ClientRecord;
 use crank_storage::{Heeds, Store, Whereabouts};
@@ -30,6 +31,7 @@ use self::members::Members;
 use self::phase::showing;
 use self::promotion::Promotion;
 use self::proposal::Proposal;
+use self::stock::Stock;
 use self::tokens::Tokens;
 use crate::export::{create_privately, location};
 use crate::remote::Remote;
@@ -38,6 +40,9 @@ use crate::stored_history::StoredHistory;
 
 /// About what the nodes take to start again and elect their leaders.
 const RESTART_TIME: Duration = Duration::from_secs(3);
+
+/// How far a lost leader's clock is taken to have been ahead of the nodes' at most. Later timers are not in doubt.
+const CLOCK_LEAD_MS_MAX: u64 = 60 * 60 * 1000;
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -82,6 +87,8 @@ struct Found {
     /// Who goes on holding the old history, unless the result is an export.
     keepers: Option<Keepers>,
     promotion: Option<Promotion>,
+    /// By the nodes' clocks, if there are any.
+    now_ms: Option<u64>,
     /// What each line of progress begins with.
     phase: &'static str,
 }
@@ -219,7 +226,12 @@ impl Options {
             id: Hash::of(&[&hash.0[..], &given].concat()).short(),
         };
         let sent_report = |hash| members.report_of(generation_of(hash));
-        if self.accept.map(sent_report).transpose()?.flatten().is_none() {
+        let is_ready = match self.accept.map(sent_report).transpose()?.flatten() {
+            Some(sent) => read_sent(&sent)?.1.is_in(&found.stores)?,
+            None => false,
+        };
+        if !is_ready {
+            let stock = Stock::of(&found.stores)?;
             self.with_recovery(found, |planned| {
                 let written = planned.write()?;
                 self.check_accepted(&written.proposal)?;
@@ -230,6 +242,9 @@ impl Options {
                 if self.plan || !is_accepted && sent_report(hash).is_ok_and(|it| it.is_some()) {
                     return Ok(());
                 }
+                let mut sent = written.proposal.json(true);
+                sent[Stock::MEMBER] = serde_json::to_value(&stock)?;
+                written.export.put(crank_server::REPORT, sent.to_string().into())?;
                 let (kept, lost) = &planned.snapshots;
                 let mut facts = crank_server::facts_of_recovery(&old, hash, (kept, lost));
                 facts.extend(kept.iter().map(|it| crank_server::snapshot_note(it)));
@@ -250,8 +265,7 @@ impl Options {
         }
         let Some(hash) = self.accept else { return Ok(()) };
         let (generation, sent) = (generation_of(hash), sent_report(hash)?);
-        let accepted: serde_json::Value =
-            serde_json::from_slice(&sent.context("a node has lost its files; run this again")?)?;
+        let (accepted, _) = read_sent(&sent.context("a node has lost its files; run this again")?)?;
         members.install(generation)?;
         let describe = || {
             "installed; waiting for the nodes to load it, and to fetch the history that they lack"
@@ -299,6 +313,7 @@ impl Options {
         if let Some(members) = members {
             found.origins.push(("the nodes".into(), Box::new(members.origin())));
             found.maps.extend(members.maps().cloned());
+            found.now_ms = Some(members.now_ms());
             for place in members.stores() {
                 match open_store(place, members.map()) {
                     Ok(store) if store.cluster() == members.map().charter().to_string() => {
@@ -347,14 +362,16 @@ impl Options {
             mut warnings,
             keepers,
             promotion,
+            now_ms,
             phase,
             ..
         } = found;
         let (sandbox, progress) =
             (crank_code_cache::sandbox(Optimize::Speed)?, Progress::default());
         let (redo, began) = (crank_redo::Progress::default(), Instant::now());
-        let sources =
+        let mut sources =
             showing(|| format!("{phase}reading what survives"), || Sources::gather(origins))?;
+        sources.latest_time = now_ms.map_or(sources.latest_time, |it| Time(it + CLOCK_LEAD_MS_MAX));
         warnings.extend(sources.damage());
         let describe = || format!("{phase}{redo}{}", from_checkpoints(&progress));
         let recovery = &showing(describe, || {
@@ -389,7 +406,6 @@ impl Planned<'_> {
             Some(_) => self.proposal.bound_to(&written.short),
             None => self.proposal.with_warnings(&written.short),
         };
-        export.put(crank_server::REPORT, proposal.json(true).to_string().into())?;
         Ok(Written { export, proposal, kept, took: began.elapsed(), _folder: folder })
     }
 }
@@ -446,6 +462,13 @@ impl Found {
         }
         Ok(Box::new(folder))
     }
+}
+
+/// The report that the nodes were sent, and what the store had then.
+fn read_sent(sent: &[u8]) -> Result<(serde_json::Value, Stock)> {
+    let mut report: serde_json::Map<_, _> = serde_json::from_slice(sent)?;
+    let stock = serde_json::from_value(report.remove(Stock::MEMBER).unwrap_or_default())?;
+    Ok((report.into(), stock))
 }
 
 /// How far the kernels have been run from their checkpoints, while that goes on.
