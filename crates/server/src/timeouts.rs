@@ -381,6 +381,11 @@ pub mod http_guard_pass {
 
     /// How long a pass that waits for its end goes without looking at the clock, which may be set forward.
     pub const GLANCE: Duration = Duration::from_secs(10);
+    /// A token may be dated this far ahead before its signer's clock is doubted.
+    pub const EARLY_MS_MAX: u64 = 5000;
+    /// How long a request waits while that is looked into, and how long the next attempt waits if this has not sufficed.
+    pub const DATING_LIMIT: Duration = Duration::from_secs(5);
+    pub const DATING_PAUSE: Duration = Duration::from_secs(30);
 }
 
 /// For `http/guard/visit.rs`.

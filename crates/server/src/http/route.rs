@@ -256,6 +256,12 @@ async fn guard<T: 'static>(
             Err(refusal) => admitted = Err(refusal),
         }
     }
+    if let Ok(Some((pass, _))) = &admitted
+        && pass.is_early()
+        && let Err(refusal) = Box::pin(pass.check_date(&api)).await
+    {
+        return refusal.into_response();
+    }
     let (places, watch, outbox) = match admitted {
         Ok(admitted) => admitted.map_or_else(Default::default, |(pass, places)| {
             let watch = Visit::of(&request).watch(&pass);

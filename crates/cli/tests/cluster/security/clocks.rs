@@ -58,6 +58,31 @@ fn of_two_clocks_the_wrong_one_neither_locks_a_principal_out_nor_saves_its_token
 }
 
 #[test]
+fn a_token_that_a_fast_clock_has_signed_is_revoked_with_its_principal_but_a_slow_node_ends_none() {
+    let mut cluster = start(3, &[]);
+    let mishaps = Mishaps::of(&mut cluster, 1);
+    let [library, keys] = ["mishaps.so", "authority"].map(|it| cluster.folder().join(it));
+    let switches = cluster.folder().join("signer");
+    fs::write(&switches, [&HOUR.to_ne_bytes()[..], &[0; 4088]].concat()).unwrap();
+    let [used, unused] = [(); 2].map(|()| {
+        let mut signer = cluster.crank();
+        signer.env("LD_PRELOAD", &library).env("MISHAPS", &switches);
+        signer.args(["token", "new", "--json", "--principal", "bob", "--role", "operator"]);
+        let made = signer.arg("--authority").arg(&keys).output().unwrap();
+        Token::from(serde_json::from_slice::<serde_json::Value>(&made.stdout).unwrap())
+    });
+    assert_eq!(used.get(&cluster, 2, "/v1/token").status, 200);
+    revoke(&mut cluster, 2, "bob");
+    for (token, node) in [(&used, 2), (&used, 3), (&unused, 3)] {
+        token.wait_until(&mut cluster, node, "token_revoked");
+    }
+
+    mishaps.set(Mishap::ClockAheadSeconds, -60);
+    let new = grant(&mut cluster, 2);
+    assert_eq!([1, 2].map(|node| new.get(&cluster, node, "/v1/token").status), [200; 2]);
+}
+
+#[test]
 fn a_founders_wrong_clock_does_not_date_the_end_of_the_tokens_from_before_a_restore() {
     let mut cluster = start(3, &[]);
     let folder = cluster.folder().to_owned();

@@ -4,6 +4,8 @@ use crank_control::{Fact, Map};
 use crank_trust::{Grant, TokenId};
 use serde::{Deserialize, Serialize};
 
+use crate::timeouts::http_guard_pass::EARLY_MS_MAX;
+
 /// What is taken back.
 #[derive(Debug, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
@@ -18,6 +20,7 @@ pub enum Revoked {
 pub struct Triggers {
     by_id: String,
     by_principal: String,
+    undated: String,
     issued_ms: u64,
 }
 
@@ -26,6 +29,8 @@ const PREFIX: &str = Map::REVOKED;
 const EVERYONE: &str = "revoked/everyone";
 /// The note with the id of the one token that it leaves out.
 const SPARED: &str = "spared-token";
+/// Begins the note that a token was seen before its date. Nobody knows its age, so it counts as older than any revocation.
+const UNDATED: &str = "undated-token/";
 
 impl Revoked {
     /// What revokes it as of now, unless the map says so already, or names a later time.
@@ -43,6 +48,15 @@ impl Revoked {
     pub fn date(&self, map: &Map, now_ms: u64) -> u64 {
         let notes = [map.note(&self.note()), map.note(EVERYONE)].into_iter().flatten();
         notes.map(|note| time_in(note).saturating_add(1)).fold(now_ms, u64::max)
+    }
+
+    /// What lets all revocations reach a token, if its date is in the future.
+    pub fn undating(grant: &Grant, map: &Map, now_ms: u64) -> Option<Fact> {
+        let (name, principal) =
+            (Triggers::of(grant).undated, Self::Principal(grant.principal.clone()));
+        let is_early = grant.issued_ms > principal.date(map, now_ms + EARLY_MS_MAX);
+        (is_early && map.note(&name).is_none())
+            .then(|| Fact::Note(name, Some(now_ms.to_be_bytes().to_vec().into())))
     }
 
     /// What revokes every token that was made until now.
@@ -77,11 +91,20 @@ impl Revoked {
 impl Triggers {
     pub fn of(grant: &Grant) -> Self {
         let by_principal = Revoked::Principal(grant.principal.clone()).note();
-        Self { by_id: Revoked::Id(grant.id).note(), by_principal, issued_ms: grant.issued_ms }
+        Self {
+            by_id: Revoked::Id(grant.id).note(),
+            by_principal,
+            undated: format!("{UNDATED}{}", grant.id),
+            issued_ms: grant.issued_ms,
+        }
     }
 
     pub fn are_in(&self, map: &Map) -> bool {
-        let is_later = |name| map.note(name).is_some_and(|note| self.issued_ms <= time_in(note));
+        let is_later = |name| {
+            map.note(name).is_some_and(|note| {
+                self.issued_ms <= time_in(note) || map.note(&self.undated).is_some()
+            })
+        };
         let id = self.by_id.rsplit('/').next().unwrap_or_default().as_bytes();
         let is_spared = || map.note(SPARED).is_some_and(|it| it == id);
         map.note(&self.by_id).is_some()

@@ -232,9 +232,10 @@ async fn what_is_encrypted_arrives_whole_through_a_socket_that_fills() {
     assert!(stalls > 0 && received == sent);
 }
 
+/// This is expected to fail. See `journal/bugs/token-from-a-fast-clock.md`.
 #[tokio::test]
 #[should_panic(expected = "the token works on")]
-async fn a_revocation_ends_a_token_from_a_fast_clock() {
+async fn a_revocation_ends_a_token_from_a_fast_clock_that_no_node_has_seen() {
     let (mut seed, now_ms) = (Seed::new().await, crank_trust::now_ms());
     let (principal, signers_ms) = ("ada".to_owned(), now_ms + 300_000);
     let revocation = Revoked::Principal(principal.clone()).fact(&seed.map, now_ms + 1000);

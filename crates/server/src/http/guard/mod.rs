@@ -10,6 +10,7 @@
 
 mod allowance;
 pub mod browser;
+mod early_token;
 mod issuer;
 mod key_set;
 mod outbox;

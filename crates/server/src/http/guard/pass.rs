@@ -13,8 +13,10 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::allowance::Allowance;
+use super::early_token::DateCheck;
 use super::{token_expired, unauthorized};
 use crate::cluster::trust::{Lease, Triggers};
+use crate::http::ApiState;
 use crate::http::error::ApiError;
 use crate::timeouts::http_guard_pass::GLANCE;
 
@@ -31,6 +33,7 @@ struct Holder {
     key: Option<IssuerKey>,
     allowance: Allowance,
     triggers: Triggers,
+    date_check: DateCheck,
     maps: watch::Receiver<Arc<Map>>,
     lease: Arc<Lease>,
 }
@@ -48,6 +51,7 @@ impl Pass {
     ) -> Self {
         Self(Some(Arc::new(Holder {
             triggers: Triggers::of(&grant),
+            date_check: DateCheck::of(&grant),
             grant,
             key,
             allowance,
@@ -98,7 +102,20 @@ impl Pass {
         }
     }
 
-    /// The same, for work that is under way. A node whose lease has lapsed does not blame the token.
+    /// Whether its token seems to be from the future, and [`check_date`](Self::check_date) must come before any work.
+    pub fn is_early(&self) -> bool {
+        self.0.as_ref().is_some_and(|holder| holder.date_check.is_due())
+    }
+
+    /// Whether it is still good once its age is known.
+    pub async fn check_date(&self, api: &ApiState) -> Result<(), ApiError> {
+        if let Some(holder) = &self.0 {
+            holder.date_check.run(api, &holder.grant).await;
+        }
+        self.check().map_err(|refusal| refusal.about("a token from a clock that is ahead"))
+    }
+
+    /// The same as [`check`](Self::check), for work that is under way. A node whose lease has lapsed does not blame the token.
     pub fn recheck(&self) -> Result<(), Problem> {
         self.check().map_err(|error| match error.will_pass() {
             true => {
