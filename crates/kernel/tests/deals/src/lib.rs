@@ -3,7 +3,7 @@
 use std::pin::Pin;
 use std::time::Duration;
 
-use crankworks::{Answer, Context, Leg, Location, Map, Result, Timer, bail};
+use crankworks::{Answer, Context, Leg, Location, Map, Result, Timer, bail, join_all};
 
 /// One step of a script. Each that reads something adds a line to the answer.
 #[crankworks::data]
@@ -15,6 +15,8 @@ pub enum Op {
     Undoable(String),
     /// Writes a row, with an undo that removes it.
     Book(u64),
+    /// Removes a row.
+    Free(u64),
     /// Reads whether a row is there.
     IsBooked(u64),
     /// Notes the time.
@@ -43,10 +45,14 @@ pub enum Op {
     Transfer(String, String, u64, Option<u64>),
     /// Has a firm pay 1 to each of so many others, in one transfer. A refusal is only reported.
     PayMany(String, u32),
+    /// Opens a firm whose id is the time, which asks to be paid 150 within so many milliseconds. With no payer, it is to pay that to this one.
+    Order(Option<String>, u64),
     /// Calls a firm's transaction.
     Call(String, Vec<Op>),
     /// The same, and goes on if that fails.
     Try(String, Vec<Op>),
+    /// Makes several such calls in one join.
+    TryAll(Vec<(String, Vec<Op>)>),
     /// Calls a firm's nearest part.
     Near(String, Vec<Op>),
     /// Calls the workflow of a firm's nearest part.
@@ -117,6 +123,17 @@ impl Firm {
     #[isolated]
     async fn work_alone(ctx: Context<Self>, script: Vec<Op>) -> Result<Report> {
         follow(ctx, script).await
+    }
+
+    /// Follows a script, and takes it back if the word is the one that this module has.
+    #[public]
+    async fn quote(ctx: Context<Self>, (script, word): (Vec<Op>, String)) -> Result<()> {
+        follow(ctx, script).await?;
+        let is_quote = word == std::hint::black_box("only a quote");
+        if is_quote {
+            return Ok(ctx.roll_back(()));
+        }
+        Ok(())
     }
 
     /// Follows the first script as a workflow, and leaves the second to a firm's transaction.
@@ -206,6 +223,7 @@ async fn take(ctx: Context<Firm>, op: Op, report: &mut Report) -> Result<()> {
             firm.bookings.insert(&key, &());
             ctx.undo_by(ctx.me().free(key));
         })?,
+        Op::Free(key) => ctx.with(|firm| firm.free(key))?,
         Op::IsBooked(key) => {
             report.lines.push(ctx.read(|firm| firm.bookings.get(&key).is_some())?.to_string())
         }
@@ -249,11 +267,23 @@ async fn take(ctx: Context<Firm>, op: Op, report: &mut Report) -> Result<()> {
             let made = ctx.transfer(legs).await;
             report.lines.push(made.map_or_else(|why| why.to_string(), |()| "made".into()));
         }
+        Op::Order(payer, ms) => {
+            let id = ctx.now_ms().to_string();
+            let (from, to) = payer.map_or((id.clone(), ctx.id()), |it| (it, id.clone()));
+            let (order, due) = (ctx.actor::<Firm>(&id), ctx.now_ms() + ms);
+            order.open(0).await?;
+            report.add(order.run(vec![Op::Transfer(from, to, 150, Some(due))]).await?)
+        }
         Op::Call(id, script) => report.add(ctx.actor::<Firm>(&id).run(script).await?),
         Op::Try(id, script) => match ctx.actor::<Firm>(&id).run(script).await {
             Ok(its) => report.add(its),
             Err(why) => report.lines.push(why.message().into()),
         },
+        Op::TryAll(calls) => {
+            let calls = calls.into_iter().map(|(id, script)| ctx.actor::<Firm>(&id).run(script));
+            let failures = join_all(calls).await.into_iter().filter_map(Result::err);
+            report.lines.extend(failures.map(|why| why.message().into()));
+        }
         Op::Near(id, script) => report.add(ctx.nearest::<Firm>(&id).run(script).await?),
         Op::WorkNear(id, script) => report.add(ctx.nearest::<Firm>(&id).work(script).await?),
         Op::Send(id, script) => ctx.actor::<Firm>(&id).run(script).send(),
