@@ -51,7 +51,7 @@ A place whose change the home has never let through has ended at its deadline, w
 - A last try that succeeds takes locks, and so runs once more. A change that needs a recall makes one more attempt.
 - While a change waits, the rights to all assets that it needs stay at the home, and not only to those that it lacks.
 - If many places share a deadline and only some are paid, a last try may read the departures of all older ones.
-- A change can fail as late though its funds came in time. That takes a place which was taken after the deadline, or has another deadline and a credit since this one; or no place, and a credit since or a try that is over a second late; or a credit at a branch after the deadline.
+- A change can fail as late though its funds came in time. That takes a place which was taken after the deadline, or has another deadline and a credit since this one; or no place, and a credit since or a try that is over a second late; or a credit at a branch after the deadline. Of 360 random transactions with several waits, two funded ones failed so: a change was first reached after its deadline, and a credit had come since.
 
 ## Limits
 
