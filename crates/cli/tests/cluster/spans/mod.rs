@@ -10,6 +10,7 @@ use std::time::Duration;
 use crank_client::Method;
 use crank_forge::run;
 use crank_harness::Cluster;
+use crank_kernel::{ActorId, Key, Request};
 use serde_json::{Value, json};
 
 use crate::stage::{CALM, body, crank, fresh_id, post, setup};
@@ -169,4 +170,18 @@ fn only_what_is_sampled_has_spans_and_no_more_than_the_rate() {
         traces.iter().all(|it| it % 2 == 0) && (1..=allowed).contains(&traces.len()),
         "{traces:?}"
     );
+}
+
+/// This is expected to fail. See `journal/bugs/spans-of-another-request.md`.
+#[test]
+#[should_panic(expected = "would get the spans of another")]
+fn nodes_can_tell_apart_the_calls_of_one_busy_method() {
+    let (actor, mut tags) = (ActorId::new("firm", "a"), BTreeSet::new());
+    for number in 0..500_000 {
+        let call = Request::new("", &Key::Text(number.to_string()), actor.address(), "pay", &[]);
+        assert!(
+            tags.insert(call.tag()),
+            "the trace of call {number} would get the spans of another"
+        );
+    }
 }
