@@ -8,7 +8,7 @@ use rand::{RngExt, SeedableRng};
 use serde_json::json;
 
 use crate::exchange::Exchange;
-use crate::rounds::{self, Load};
+use crate::rounds::{self, Call, Load};
 
 const FIRMS: usize = 200;
 /// So many more trade only with each other.
@@ -27,13 +27,16 @@ pub fn run(mut exchange: Exchange, count: usize) -> Result<()> {
     let few = few.into_iter().chain([Load::Offered { each: 64, rounds: count / 4 }]);
     let (mut random, mut trades, mut made) = (SmallRng::seed_from_u64(1), Vec::new(), 0);
     crate::callgrind::start();
-    for (firms, load) in many.into_iter().chain(few.map(|it| (FIRMS..FIRMS + FEW, it))) {
+    let few = few.map(|it| (FIRMS..FIRMS + FEW, it));
+    let clients = (0..FIRMS, Load::Clients { all: 2 * count, open: 200 });
+    for (firms, load) in many.into_iter().chain(few).chain([clients]) {
         match load {
             Load::Open { open, .. } => print!("{:3} firms, {open:3} open:    ", firms.len()),
+            Load::Clients { open, .. } => print!("{:3} firms, {open:3} clients: ", firms.len()),
             Load::Offered { each, .. } => print!("{:3} firms, {each:3} a round: ", firms.len()),
         }
         let weights = WeightedIndex::new((1..=firms.len()).map(|rank| 1.0 / rank as f64))?;
-        let send = |exchange: &mut Exchange| {
+        let draw = || {
             let (buyer, other) = (random.sample(&weights), random.sample(&weights));
             let seller = if other == buyer { (buyer + 1) % firms.len() } else { other };
             let both = [buyer, seller].map(|it| firms.start + it);
@@ -41,9 +44,10 @@ pub fn run(mut exchange: Exchange, count: usize) -> Result<()> {
             let terms =
                 json!({"buyer": buyer, "seller": seller, "symbol": "S", "qty": 1, "price": 10});
             trades.push(both);
-            exchange.call("trade", &format!("t{}", trades.len()), "execute", &terms)
+            let id = format!("t{}", trades.len());
+            Call { actor_type: "trade", id, method: "execute", argument: terms }
         };
-        made += rounds::run(&mut exchange, load, send)?.len();
+        made += rounds::run(&mut exchange, load, draw)?.len();
     }
     check_books(&exchange, &trades, made)
 }

@@ -2,44 +2,75 @@
 
 use std::collections::BTreeMap;
 
-use anyhow::{Result, bail};
-use crank_kernel::{Code, Notice, Outcome};
+use anyhow::{Context, Result, bail};
+use crank_kernel::{ActorId, Code, Notice, Outcome};
+use serde_json::Value;
 
 use crate::exchange::{Exchange, Spent};
 
 const ROUND_MS: u64 = 4;
+/// As on three local nodes, where a client pauses for about 200 ms after a refusal.
+const LOCAL_ROUND_MS: u64 = 2;
+const PAUSE_ROUNDS: usize = 100;
 
 #[derive(Clone, Copy)]
 pub enum Load {
     /// So many requests, of which so many are open at a time. One that is refused is replaced.
     Open { all: usize, open: usize },
-    /// So many in each of so many rounds.
+    /// The same from the clients of local nodes. One that is refused is sent again after a pause.
+    Clients { all: usize, open: usize },
+    /// So many in each of so many rounds. One that is refused is given up.
     Offered { each: usize, rounds: usize },
+}
+
+pub struct Call {
+    pub actor_type: &'static str,
+    pub id: String,
+    pub method: &'static str,
+    pub argument: Value,
 }
 
 /// Runs a load to its end, prints its figures, and gives the results of the requests that have succeeded.
 pub fn run(
     exchange: &mut Exchange,
     load: Load,
-    mut send: impl FnMut(&mut Exchange) -> Result<()>,
+    mut draw: impl FnMut() -> Call,
 ) -> Result<Vec<bytes::Bytes>> {
-    let (mut sent, mut ended, mut refused, mut round, mut longest) = (0, 0, 0, 0, 0);
-    let (mut admitted, mut results) = (BTreeMap::new(), Vec::new());
+    let (mut drawn, mut ended, mut refused, mut round, mut longest) = (0, 0, 0, 0, 0);
+    let (mut attempts, mut admitted, mut results) = (BTreeMap::new(), BTreeMap::new(), Vec::new());
+    let mut paused = BTreeMap::<usize, Vec<Call>>::new();
+    let are_clients = matches!(load, Load::Clients { .. });
     exchange.spent = Spent::default();
     loop {
-        let due = match load {
-            Load::Open { all, open } => all.min(ended + open) + refused,
-            Load::Offered { each, rounds } => each * rounds.min(round + 1),
+        let (due, given_up) = match load {
+            Load::Open { all, open } => (all.min(ended + open) + refused, refused),
+            Load::Clients { all, open } => (all.min(ended + open), 0),
+            Load::Offered { each, rounds } => (each * rounds.min(round + 1), refused),
         };
-        if ended + refused == due {
+        if ended + given_up == due {
             break;
         }
-        (sent..due).try_for_each(|_| send(exchange))?;
-        (sent, round) = (due, round + 1);
-        for notice in exchange.round(ROUND_MS)? {
+        for call in paused.remove(&round).into_iter().flatten().chain((drawn..due).map(|_| draw()))
+        {
+            exchange.call(call.actor_type, &call.id, call.method, &call.argument)?;
+            attempts.insert(exchange.last_attempt(&ActorId::new(call.actor_type, &call.id)), call);
+        }
+        (drawn, round) = (due, round + 1);
+        for (kernel, notice) in
+            exchange.round(if are_clients { LOCAL_ROUND_MS } else { ROUND_MS })?
+        {
             match notice {
-                Notice::Saved(_, request) => _ = admitted.insert(request, round),
-                Notice::Refused(_, problem) if problem.code == Code::Overloaded => refused += 1,
+                Notice::Saved(attempt, request) => {
+                    attempts.remove(&(kernel, attempt));
+                    admitted.insert(request, round);
+                }
+                Notice::Refused(attempt, problem) if problem.code == Code::Overloaded => {
+                    let call = attempts.remove(&(kernel, attempt)).context("no such attempt")?;
+                    if are_clients {
+                        paused.entry(round + PAUSE_ROUNDS).or_default().push(call);
+                    }
+                    refused += 1;
+                }
                 Notice::Finished(end) => {
                     longest = longest.max(round - admitted.remove(&end.request).unwrap_or(round));
                     ended += 1;

@@ -6,7 +6,7 @@ use rand::{RngExt, SeedableRng};
 use serde_json::json;
 
 use crate::exchange::Exchange;
-use crate::rounds::{self, Load};
+use crate::rounds::{self, Call, Load};
 
 const CUSTOMERS: usize = 2_000;
 const HOT_CUSTOMERS: usize = 100;
@@ -19,7 +19,7 @@ pub fn run(mut exchange: Exchange, all: usize) -> Result<()> {
     let (mut random, mut due) = (SmallRng::seed_from_u64(1), 2 * OPENING * CUSTOMERS as i64);
     for (hot_percent, open) in [(0, 64), (0, 200), (90, 64), (90, 200)] {
         print!("{hot_percent:2}% hot, {open:3} open: ");
-        let send = |exchange: &mut Exchange| {
+        let draw = || {
             let [from, to] = [(); 2].map(|()| {
                 let is_hot = random.random_ratio(hot_percent, 100);
                 format!(
@@ -33,9 +33,9 @@ pub fn run(mut exchange: Exchange, all: usize) -> Result<()> {
                 // It stands for all that change one customer, and its answer says what it has cost.
                 _ => ("write_check", json!(1)),
             };
-            exchange.call("customer", &from, method, &argument)
+            Call { actor_type: "customer", id: from, method, argument }
         };
-        let results = rounds::run(&mut exchange, Load::Open { all, open }, send)?;
+        let results = rounds::run(&mut exchange, Load::Open { all, open }, draw)?;
         due -=
             results.iter().filter_map(|it| serde_cbor_2::from_slice::<i64>(it).ok()).sum::<i64>();
     }

@@ -59,6 +59,12 @@ pub struct Surge {
     /// The first hot firm's kernel is stopped for so many milliseconds, after the first 400.
     #[arg(long, default_value_t = 0)]
     pause_ms: u64,
+    /// Each kernel runs a batch in one of so many rounds, at random, as on busy machines.
+    #[arg(long, default_value_t = 1)]
+    slowness: u32,
+    /// Each trade is made under one of so many contracts, at random. Without this, each has its own.
+    #[arg(long)]
+    reused: Option<usize>,
     /// The kernel whose instructions callgrind counts. Without this, the first hot firm's.
     #[arg(long)]
     counted: Option<usize>,
@@ -82,9 +88,9 @@ enum Case {
     Uniform,
 }
 
-/// Each is made under a contract of its own.
 #[derive(Clone, Copy)]
 struct Trade {
+    contract: usize,
     due_ms: u64,
     buyer: usize,
     seller: usize,
@@ -100,6 +106,8 @@ type Amounts = BTreeMap<(usize, Option<usize>), i64>;
 #[derive(Clone, Copy, Default)]
 struct Work {
     fuel: u64,
+    /// The part of that for which a leader would shorten its batches.
+    flood_fuel: u64,
     deliveries: u64,
     sent_bytes: usize,
 }
@@ -113,6 +121,8 @@ struct Run {
     start: Time,
     now_ms: u64,
     round_fuel: i64,
+    /// Says which kernels run in a round.
+    turns: SmallRng,
     /// Each kernel's fuel. A batch may overspend, and the next ones then wait.
     credits: Vec<i64>,
     /// With the number of the trade, if the input is one.
@@ -144,7 +154,8 @@ impl Surge {
             let opening = json!({"cash": cash, "holdings": holdings});
             exchange.answer("firm", &firm_id(firm), "open", &opening)?;
         }
-        exchange.open_contracts((0..count).map(|number| self.contract(number, trades[number])))?;
+        let contracts = BTreeMap::from_iter(trades.iter().map(|it| (it.contract, *it)));
+        exchange.open_contracts(contracts.into_values().map(|it| self.contract(it)))?;
         let even_fuel = fuel_of_a_settlement(&mut exchange)? * self.rate / u64::from(self.kernels);
         let mut unsent = BTreeMap::<_, Vec<_>>::new();
         (0..count).for_each(|number| unsent.entry(trades[number].due_ms).or_default().push(number));
@@ -155,6 +166,7 @@ impl Surge {
             start: Time(last.unwrap_or(0) + 1000),
             now_ms: 0,
             round_fuel: ((even_fuel * ROUND_MS / 1000) as f64 * self.headroom) as i64,
+            turns: SmallRng::seed_from_u64(1),
             credits: vec![0; exchange.kernels.len()],
             inboxes: vec![Vec::new(); exchange.kernels.len()],
             attempts: BTreeMap::new(),
@@ -188,7 +200,9 @@ impl Surge {
     }
 
     fn trade(self, number: usize) -> Trade {
-        let mut random = SmallRng::seed_from_u64(number as u64);
+        let mut own = SmallRng::seed_from_u64(!(number as u64));
+        let contract = self.reused.map_or(number, |count| own.random_range(0..count));
+        let mut random = SmallRng::seed_from_u64(contract as u64);
         let due_ms = number as u64 * 1000 / self.rate / ROUND_MS * ROUND_MS;
         let first = HOT_FIRMS * self.turn(due_ms);
         let [buyer, seller] = [(); 2].map(|()| match random.random_range(0..6) {
@@ -203,8 +217,9 @@ impl Surge {
             true => random.random_range(0..SYMBOLS),
             false => (seller * SYMBOLS_SOLD + random.random_range(0..SYMBOLS_SOLD)) % SYMBOLS,
         };
+        let mut random = if self.reused.is_some() { own } else { random };
         let (qty, price) = (random.random_range(1..=100), random.random_range(1..=1000));
-        Trade { due_ms, buyer, seller, symbol, qty, price }
+        Trade { contract, due_ms, buyer, seller, symbol, qty, price }
     }
 
     fn turn(self, at_ms: u64) -> usize {
@@ -212,7 +227,7 @@ impl Surge {
         if moves { (at_ms / TURN_MS) as usize % (FIRMS / 2 / HOT_FIRMS) } else { 0 }
     }
 
-    fn contract(self, number: usize, Trade { buyer, seller, symbol, .. }: Trade) -> Contract {
+    fn contract(self, Trade { contract: number, buyer, seller, symbol, .. }: Trade) -> Contract {
         let beside = match self.case {
             Case::Moving | Case::Uniform => Some(buyer),
             Case::MovingPlain => None,
@@ -274,6 +289,7 @@ impl Run {
             self.counts.iter_mut().zip(more).for_each(|(count, more)| *count += more);
             if let Some(work) = self.work.last_mut().filter(|_| kernel == self.home) {
                 work.fuel += outputs.fuel_used;
+                work.flood_fuel += outputs.flood_fuel;
                 work.deliveries += outputs.deliveries;
                 work.sent_bytes += sent_bytes;
             }
@@ -288,7 +304,7 @@ impl Run {
 
     fn send(&mut self, number: usize) -> Result<()> {
         let trade @ Trade { qty, price, .. } = self.trades[number];
-        let actor = ActorId::new("contract", self.surge.contract(number, trade).id);
+        let actor = ActorId::new("contract", self.surge.contract(trade).id);
         let inbox = &mut self.inboxes[self.exchange.home(&actor)];
         let key = Key::Uuid((1 << 48 | number as u128).to_be_bytes());
         let argument = serde_cbor_2::to_vec(&json!({"price": price, "qty": qty}))?;
@@ -306,7 +322,8 @@ impl Run {
         let is_home = number == self.home;
         let is_stalled = self.surge.case == Case::Stall && self.now_ms < STALL_MS;
         let is_paused = (PAUSE_AT_MS..PAUSE_AT_MS + self.surge.pause_ms).contains(&self.now_ms);
-        let is_stopped = is_home && (is_stalled || is_paused);
+        let is_stopped = is_home && (is_stalled || is_paused)
+            || !self.turns.random_ratio(1, self.surge.slowness);
         if *credit <= 0 || is_stopped || !is_due && self.inboxes[number].is_empty() {
             return Ok(None);
         }
@@ -389,6 +406,7 @@ impl Run {
             "shares": self.shares.report(count),
             "home_deliveries": self.work.iter().map(|it| it.deliveries).sum::<u64>(),
             "home_fuel": self.work.iter().map(|it| it.fuel).sum::<u64>(),
+            "home_flood_fuel": self.work.iter().map(|it| it.flood_fuel).sum::<u64>(),
             "stream_bytes_each": self.stream_bytes / count,
         })
     }
