@@ -14,6 +14,7 @@ fn locked_actors_keep_their_rate_and_refuse_the_excess() {
         figures.split_once(unit).unwrap().0.split(' ').next_back().unwrap().parse().unwrap()
     };
     assert!(figure("200 firms, 200 open:", " a round") > 5.0);
+    assert!(figure("200 firms, 200 clients:", " refused") < 1.0);
     let (best, overloaded) = ("3 firms,   8 open:", "3 firms,  64 a round:");
     assert!(figure(overloaded, " a round") > figure(best, " a round") * 2.0 / 3.0);
     assert!(figure(overloaded, " refused") > 0.0 && figure(overloaded, " rounds") < 2_000.0);

@@ -241,7 +241,7 @@ impl Mail {
 
     /// Ends a batch: renews the budget, and reports the queues that are down to half of their limit.
     pub(super) fn review_queues(&mut self, now: Time) {
-        self.budget.review(now, |waiters| match waiters {
+        self.budget.review(now, !self.backpressure.is_quiet(), |waiters| match waiters {
             // A vat serves its senders in turn. A flood from few fills it too, once it is far behind.
             Waiters::Messages(vat) => {
                 let lane_length = self.run_queue.lane_length(vat).clamp(1, LANE_LENGTH_MAX);
