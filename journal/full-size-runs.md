@@ -102,7 +102,7 @@ The first visit also found [a seed that never starts](bugs/seed-never-starts-bes
 
 [The manual](../docs/performance.md#one-machine) has the runs against `627c58c1`. A settlement's CPU has not moved: the gains above are a few percent of it each, and the profile is flat. TypeScript and Postgres were not timed again.
 
-**Two loads are worse,** and neither cause is isolated. Both may have come with the fixes for transactions and reads, before the work on speed.
+**Two loads are worse,** and their causes were [isolated only later](thin-funds-on-busy-machines.md). Both may have come with the fixes for transactions and reads, before the work on speed.
 
 - Thin funds have a p99 of 161 to 541 ms, against 77 on a quiet host, though fewer trades are rejected. Thin firms now split, so each read of one stops every kernel. With no gain at full size either, [reservations](reservations.md) were measured by themselves, and [taken out](reservations.md#why-they-were-taken-out) together with that split.
 - The clearing example answers a fifth fewer requests, with twice the p99. It has no escrow, so neither reservations nor splits are the cause. `bench-kernel hot-fields` makes 1.66, 4.99, 5.94 and 3.72 trades a round with 8, 64, 200 and 800 open, where [it made](hot-fields.md#holding-the-cooler-lock-for-less-long) 1.64, 6.78, 5.93 and 5.68.

@@ -40,6 +40,7 @@ An independent check read the later changes to tests, and found these eased.
 |---|---|---|
 | The simulator's `readers.rs` | Its first limits, and its saturated kernels | Restored, and two limits are **expected to fail:** the slowest 1% of reads of split firms wait 568 ms, against 500, and a saturated kernel is fenced for 0.353 of its time, against 0.34 |
 | `surge.rs`, a firm with thin funds | Its bounds on the busiest kernel, when [reservations](reservations.md) were taken out | **Expected to fail:** that kernel has 7.5 times the median's deliveries, against 3.5, and 3.9 times its fuel, against 2.2. A plain test bounds the fuel at 4 times |
+| `surge.rs`, a scarce asset | It demanded that a home which falls behind splits. Now [cheap code stays whole](thin-funds-on-busy-machines.md), and it demands that | As strict. `scarce_assets.rs` demands the split for costly code |
 | `scarce_assets.rs`, a batch of 20 trades | Its count of the home's deliveries | Restored, at two for each trade. With reservations it was two in all |
 | `scarce_assets.rs`, storms | A refusal in every seed | Restored. The firm opens with 100, since one seed is never short with 300 |
 | The audit's traces of stories | Its excuses for redos covered stories with no recovery | Restored |

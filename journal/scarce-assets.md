@@ -21,7 +21,7 @@ There were two causes.
 
 - **Hops.** A quarter of all trades are between two large firms. Through branches, those went to a home three times: to hold, to apply and to commit. Seven hops against the usual three miss
   "twice usual" on any machine. So a change to an asset that is too scarce to lend now counts *against* a split, and calls go straight to the home, in five hops.
-  An actor whose messages pile up still splits, since costly code is better run at branches. With `--headroom 3` the firm stays whole and the p99 is 20 ms. With 2 it falls behind, splits, and has 1,164 ms.
+  An actor whose messages pile up still splits, since costly code is better run at branches. ([Now only a costly one does](thin-funds-on-busy-machines.md).) With `--headroom 3` the firm stays whole and the p99 is 20 ms. With 2 it falls behind, splits, and has 1,164 ms.
 - **The home's work.** A refusal is exact, so all changes to an amount near zero must be ordered in one place, and that is a third of all trades. Deciding them is under a fifth of
   that kernel's instructions, and the rest is what any message costs. It needs 2.6 times an even share, and the rig has two.
 

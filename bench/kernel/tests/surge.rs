@@ -27,9 +27,9 @@ fn a_scarce_asset_costs_its_home_one_delivery_for_each_change_and_few_recalls() 
     let figure = surge(&["--case=thin", "--headroom=8"]);
     assert!(figure("rejected") > 0 && figure("p99_ms") <= 24);
     assert!(figure("home_deliveries") < TRADES * 5 / 12 + EVEN_DELIVERIES * 3 / 2);
-    // A home that falls behind splits all the same.
+    // A home that falls behind stays whole, since its code is cheap.
     let figure = surge(&["--case=thin", "--headroom=2"]);
-    assert!(figure("merge_home_fuel") > 0);
+    assert_eq!(figure("merge_home_fuel"), 0);
     assert!(figure("home_deliveries") < TRADES * 5 / 12 + EVEN_DELIVERIES * 3 / 2);
 }
 
@@ -46,6 +46,18 @@ fn a_firm_with_thin_funds_costs_its_home_a_call_and_a_commit_for_each_trade_and_
 
     let figures = run("tidewater", &[&THIN[..], &["--pause-ms=100"]].concat());
     assert!(figures["p99_ms"].as_u64().unwrap() < 100 + 60 && figures["refused"] == 0);
+}
+
+/// Batches come late and in bursts, as on a busy machine, and the largest firm's kernel can just keep up.
+#[test]
+fn uneven_batches_do_not_split_or_lock_a_firm_with_thin_funds_or_pass_for_a_flood() {
+    const TRADES: u64 = 100_000;
+    let uneven =
+        ["--case=thin", "--rate=63000", "--headroom=20", "--slowness=4", "--reused=500000"];
+    let figures = run_trades(TRADES, "tidewater", &uneven);
+    assert!(figures["shares"]["all"]["fuel"].as_f64().unwrap() < 112_000.0);
+    assert!(figures["refused"].as_u64().unwrap() < TRADES / 50);
+    assert_eq!(figures["home_flood_fuel"], 0);
 }
 
 /// This is expected to fail. See `journal/replaced-tests-format-8.md`.
@@ -71,10 +83,14 @@ fn surge(options: &[&str]) -> impl Fn(&str) -> u64 + use<> {
     move |name| figures[name].as_u64().unwrap()
 }
 
-/// The workload checks every answer and the books.
 fn run(app: &str, options: &[&str]) -> Value {
+    run_trades(TRADES, app, options)
+}
+
+/// The workload checks every answer and the books.
+fn run_trades(trades: u64, app: &str, options: &[&str]) -> Value {
     let output = Command::new(env!("CARGO_BIN_EXE_bench-kernel"))
-        .args(["surge", &format!("--kernels={KERNELS}"), &format!("--settlements={TRADES}")])
+        .args(["surge", &format!("--kernels={KERNELS}"), &format!("--settlements={trades}")])
         .args(["--app", app])
         .args(options)
         .output()

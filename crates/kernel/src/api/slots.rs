@@ -1,6 +1,6 @@
 //! Which kernel hosts which vat.
 
-use crank_abi::VatId;
+use crank_abi::{SLOTS, VatId};
 
 use crate::KernelId;
 
@@ -22,5 +22,10 @@ impl Slots {
     /// Some vat of a kernel, for a message that concerns no vat in particular.
     pub fn vat_on(self, kernel: KernelId) -> VatId {
         VatId(kernel.0.into())
+    }
+
+    /// One of many such vats.
+    pub fn nth_vat_on(self, kernel: KernelId, nth: u64) -> VatId {
+        VatId(nth.wrapping_mul(SLOTS.into()) | self.vat_on(kernel).0)
     }
 }

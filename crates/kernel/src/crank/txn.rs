@@ -79,8 +79,13 @@ impl State {
     }
 
     /// Sends a message in the name of an earlier crank, so that it is part of that crank's trace.
+    ///
+    /// Each `Retry` has a lane of its own, as a new call has. In one lane, all that were woken would share a single turn among those.
     fn signal_for(&mut self, source: (Source, Account), to: VatId, message: &TxnMessage<'_>) {
-        let from = side_vat(self.mail.slots.vat_on(self.id));
+        let from = match message {
+            TxnMessage::Retry(txn) => self.mail.slots.nth_vat_on(self.id, txn.vat.0 ^ txn.number),
+            _ => side_vat(self.mail.slots.vat_on(self.id)),
+        };
         let encoded =
             self.txn_message((from, side_vat(to)), source, &mut Vec::with_capacity(128), |bytes| {
                 message.write(bytes)

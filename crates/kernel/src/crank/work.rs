@@ -14,6 +14,7 @@ use crate::checkpoint::chain::Chain;
 use crate::crank::steps::Running;
 use crate::messages::message::{Message, Verdict};
 use crate::messages::needs::Needs;
+use crate::messages::txn::TxnId;
 use crate::tasks::effects::Effects;
 use crate::tasks::live::LiveTasks;
 use crate::txn::scope::Scope;
@@ -48,6 +49,8 @@ pub(crate) struct Work {
     pub remedies: Vec<(u64, Message)>,
     /// The vats whose messages a cancel has set aside, and which get them back after this turn.
     pub returning: Vec<crank_abi::VatId>,
+    /// The transactions whose flushes the inputs have ended.
+    pub flushed: Vec<TxnId>,
     pub effects: Effects,
     pub scope: Scope,
     /// Kept only during a step, and while steps matter.
@@ -100,6 +103,7 @@ impl Work {
             admitted,
             rolled_back: _,
             returning: _,
+            flushed: _,
             events,
             fetches,
             remedies,

@@ -5,7 +5,8 @@
 //! several. It merges after ten seconds at an eighth of that rate, so one whose load hovers near either limit stays as it is.
 //!
 //! A change to an asset that is too scarce to lend counts against a split. A branch could only pass it on, which takes more hops
-//! than a call to the home. Such an actor still splits if its messages pile up, since branches would at least run its code.
+//! than a call to the home. Such an actor splits only if its messages pile up and its code is costly, since branches would at least run that.
+//! Otherwise one stall would split it for good, and its home would be left with just as much to do.
 //!
 //! A split actor needs every kernel for its reads. So it splits by itself only once every kernel has been heard from since the
 //! actor became hot. Any frame will do, since at an overloaded home the answer to a ping waits behind all earlier packets.
@@ -112,13 +113,14 @@ impl<'a, S: Store> Lifecycle<'a, S> {
     #[inline]
     pub(super) fn count_change(mut self, changes: &[Change<'_>], accounts: &[Account]) {
         self.count(1);
-        // The count stays high enough for a backlog to split it.
-        let least = self.split_above / (1000 / HOT_WINDOW_MS) / BACKLOG_RATIO + 1;
+        let with_backlog = self.split_above / (1000 / HOT_WINDOW_MS) / BACKLOG_RATIO + 1;
+        let busy = with_backlog.min(CALM_CHANGES_MAX + 1);
         if self.status.branches == 0
-            && self.status.changes > least
+            && self.status.changes > busy
             && self.are_scarce(changes, accounts)
         {
-            self.status.changes = (self.status.changes - 2).max(least);
+            let least = if self.store.is_costly() { with_backlog } else { busy };
+            self.status.changes = (self.status.changes - 2).max(least.min(self.status.changes));
         }
         self.note_size(changes);
         if self.status.branches == 0 && self.status.hot_ms.is_none() && self.is_hot() {

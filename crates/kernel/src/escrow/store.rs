@@ -137,6 +137,10 @@ pub(crate) trait Store {
     fn kernels(&self) -> u32;
     /// How many messages wait for this part's vat.
     fn backlog(&self) -> u64;
+    /// Whether its kernel's deliveries now cost far more than it takes to decide a change.
+    fn is_costly(&self) -> bool {
+        false
+    }
 
     /// Adds to what was moved of an asset, and says whether that has brought it back to zero.
     fn add_moved(&mut self, ended: u64, asset: &str, amount: i64) -> bool {

@@ -285,14 +285,20 @@ impl Mail {
     /// Its own is if it is far behind, has sent far more than has been delivered, or sends or gets a burst.
     pub fn delivered(&mut self, fuel: u64) -> Option<[VatId; 2]> {
         self.end_direct();
-        let (lane, weight, lane_length, backlog) = match self.arrivals.end_turn() {
-            Some(lane) => (lane, 1, 1, 0),
+        let far_behind = self.quotas.vat_backlog / FLOOD_PART_OF_LIMIT;
+        let (lane, weight, backlog, piles_up) = match self.arrivals.end_turn() {
+            Some(lane) => (lane, 1, 0, false),
             None => {
                 let lane_length = self.run_queue.front_lane_length();
                 let (message, backlog) = self.run_queue.pop(fuel);
                 self.run_queue.end_turn();
                 self.settle(&message);
-                (message.lane, message.weight(), lane_length, backlog)
+                let is_burst =
+                    lane_length > FLOOD_BURST && matches!(message.lane.from, Sender::Vat(_));
+                // Each message between a transaction's parts is awaited. Short batches would only keep those waiting.
+                let piles_up = (is_burst || backlog > far_behind)
+                    && !Letter::is_txn(message.letter.unchecked());
+                (message.lane, message.weight(), backlog, piles_up)
             }
         };
         if fuel > TURN_FUEL {
@@ -312,9 +318,7 @@ impl Mail {
         if self.posted.0 > FLOOD_BURST {
             return Some([vat, self.posted.1]);
         }
-        let gets_burst = lane_length > FLOOD_BURST && matches!(lane.from, Sender::Vat(_));
-        let is_behind = backlog.max(sent) > self.quotas.vat_backlog / FLOOD_PART_OF_LIMIT;
-        (gets_burst || is_behind).then_some([vat; 2])
+        (piles_up || sent > far_behind).then_some([vat; 2])
     }
 
     /// The packets that end a batch.

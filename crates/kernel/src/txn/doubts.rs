@@ -43,8 +43,18 @@ impl Doubts {
     }
 
     /// Each one that waits, with what this batch has spent of its asset.
+    pub fn news(&self) -> impl Iterator<Item = (Lock, TxnId, u64)> {
+        self.waiting.iter().map(|&(lock, txn)| (lock, txn, self.spent(lock)))
+    }
+
+    /// Whether a wait is for debits that this batch has brought.
+    pub fn have_ended(&self, wait: &Wait) -> bool {
+        matches!(*wait, Wait::Debits { lock, slack, .. } if self.spent(lock) > slack)
+    }
+
+    /// Ends a batch, and gives its [news](Self::news).
     pub fn take_news(&mut self) -> Vec<(Lock, TxnId, u64)> {
-        let news = self.waiting.iter().map(|&(lock, txn)| (lock, txn, self.spent(lock))).collect();
+        let news = self.news().collect();
         self.spent.clear();
         news
     }

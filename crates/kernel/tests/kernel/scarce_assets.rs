@@ -1,10 +1,12 @@
 //! A root changes a split firm's scarce cash at its home, and is refused only if the firm as a whole is short.
 
 use crank_kernel::KernelId;
+use deals_actors::Op::{Apply, Fail, IsBooked, Merge, Try};
 use rand::RngExt;
 use serde_json::json;
 
 use crate::cluster::{Cluster, encode};
+use crate::deals::{call, firms, name};
 use crate::exchange::verdict;
 use crate::network::Weather::{self, Calm, Stormy};
 
@@ -144,4 +146,51 @@ fn scarce_cash_adds_up_through_storms_merges_and_splits() {
         assert!((all / 2..all).contains(&trades.len()), "seed {seed}: {} settled", trades.len());
         market.assert_ends_with(100 + trades.iter().map(|it| it.1).sum::<i64>());
     }
+}
+
+#[test]
+fn a_backlog_of_scarce_changes_splits_a_firm_only_if_its_code_is_costly() {
+    for (reads, splits) in [(0, false), (100, true)] {
+        let (mut cluster, [root, firm]) = firms(2, [0, 1]);
+        let change = [vec![IsBooked(1); reads], vec![Apply(1000)]].concat();
+        cluster.stopped = Some(1);
+        let script = [call(&firm, &change), Fail];
+        let tickets = Vec::from_iter((0..900).map(|_| cluster.begin_deal(&root, &script)));
+        cluster.run_until(|it| it.members[0].kernel.open_transactions() == tickets.len());
+        cluster.stopped = None;
+        tickets.into_iter().for_each(|it| _ = cluster.wait(it).failure());
+        cluster.run_for(100);
+        let merge = cluster.call(&name(&firm), "work", &vec![Merge]);
+        match splits {
+            true => _ = merge.bytes(),
+            false => assert!(merge.failure().message.contains("is not split")),
+        }
+    }
+}
+
+#[test]
+fn refusals_that_have_waited_do_not_fall_behind_the_calls_of_many_vats() {
+    let homes: [usize; 33] = std::array::from_fn(|nth| if nth < 3 { nth + 1 } else { 0 });
+    let (mut cluster, [firm, holder, root, crowd @ ..]) = firms(4, homes);
+    // An open credit has the refusals flush its root.
+    cluster.begin_deal(
+        &holder,
+        &[vec![call(&firm, &[Apply(1)])], vec![call(&root, &[]); 200]].concat(),
+    );
+    cluster.run_for(10);
+    cluster.network.stalled = Some((KernelId(2), KernelId(HOME as u32)));
+    let too_much = [Try(firm.clone(), vec![Apply(-1000)])];
+    let refused = Vec::from_iter((0..100).map(|_| cluster.begin_deal(&root, &too_much)));
+    cluster.run_for(50);
+    assert!(refused.iter().all(|it| cluster.fate(*it).is_open()));
+
+    cluster.stopped = Some(HOME);
+    let begin = |id: &String| cluster.begin_deal(id, &[call(&firm, &[])]);
+    let calls = Vec::from_iter(crowd.iter().cycle().take(1200).map(begin));
+    cluster.free_links();
+    cluster.run_until(|it| it.members[0].kernel.open_transactions() == calls.len());
+    (cluster.stopped, cluster.fuel) = (None, Some(500_000));
+    refused.into_iter().for_each(|it| _ = cluster.wait(it).bytes());
+    let passed = calls.iter().filter(|it| !cluster.fate(**it).is_open()).count();
+    assert!(passed < calls.len() / 2, "{passed} calls have ended first");
 }

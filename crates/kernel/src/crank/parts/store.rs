@@ -26,7 +26,7 @@ use crate::parts::rows::{
 use crate::parts::{ESCROW, to_cbor, wire};
 use crate::streams::parcel::Frame;
 use crate::txn::locks::Item;
-use crate::{ActorId, DeliveryId, Fault, KernelId, Source, Time};
+use crate::{ActorId, DeliveryId, Fault, KernelId, Source, TURN_FUEL, Time};
 
 /// In a ticket, this stands in a call's place if it is a transaction that waits.
 pub(in crate::crank) const FOR_TRANSACTION: CallId = CallId(u32::MAX);
@@ -490,6 +490,13 @@ impl Store for PartStore<'_, '_, '_> {
     fn backlog(&self) -> u64 {
         let Crank { state, vat, .. } = &*self.writer.crank;
         state.mail.backlog(*vat) + state.mail.backlog(side_vat(*vat))
+    }
+
+    fn is_costly(&self) -> bool {
+        let work = &self.writer.crank.work;
+        let frame = &work.scope.run.frame;
+        let spent = work.fuel_used + frame.fuel_given.saturating_sub(frame.fuel_left);
+        spent > TURN_FUEL * (work.deliveries + 1)
     }
 }
 

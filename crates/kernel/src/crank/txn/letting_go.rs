@@ -219,6 +219,8 @@ impl State {
     fn goes_on_by_itself(&self, record: &Record) -> bool {
         match record.wait {
             Wait::Lane(lane, oldest) => self.mail.oldest_in(lane) != Some(oldest),
+            // After a stall, its time has come together with those debits.
+            _ if self.txns.doubts.have_ended(&record.wait) => false,
             _ => record.wakes_at(Time(0)).is_some_and(|at| at <= self.head.time),
         }
     }

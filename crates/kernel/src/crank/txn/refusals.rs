@@ -5,7 +5,7 @@
 //!
 //! - Once debits have been committed that leave too little even without the open ones, the refusal stands.
 //! - Once no other transaction is open at that asset, it runs again, and gets a certain answer.
-//! - If only younger ones are left and none of them ends, or after [`DOUBT_MS`], it waits for the lock after all.
+//! - If only a few younger ones are left and none of them ends, or after [`DOUBT_MS`], it waits for the lock after all.
 
 use crate::Time;
 use crate::actors::ActorName;
@@ -20,6 +20,8 @@ use crate::txn::record::{Record, Wait};
 
 /// With more open transactions than this, an asset is busy.
 const QUIET_HOLDERS_MAX: usize = 4;
+/// With more than this, a batch in which none of them ends is only a short batch, and the lock would stop hundreds.
+const STILL_HOLDERS_MAX: usize = 32;
 
 /// What a record notes of a refusal, beside the lock of its asset.
 const HAS_WAITED: u64 = 1;
@@ -114,27 +116,42 @@ impl Record {
 }
 
 impl State {
+    /// Wakes those whose refusals stand. Debits are mostly committed as a batch begins, so these run in the same one, after its new calls.
+    #[inline]
+    pub fn wake_refused(&mut self) {
+        let txns = &self.txns;
+        if txns.doubts.is_empty() {
+            return;
+        }
+        let stands = |txn| txns.doubts.have_ended(&txns.get(txn).expect("it waits").wait);
+        for (lock, txn, _) in
+            Vec::from_iter(txns.doubts.news().filter(|it| it.2 > 0 && stands(it.1)))
+        {
+            let mut record = self.txns.take(txn).expect("it waits");
+            record.flushed.push(lock.with_note(STANDS));
+            self.txns.put(record);
+            self.wake(txn);
+        }
+    }
+
     /// Ends a batch. Wakes those whose refusals are no longer in doubt.
     pub fn review_refusals(&mut self) {
+        self.wake_refused();
         for (lock, txn, spent) in self.txns.doubts.take_news() {
+            if spent > 0 {
+                let mut record = self.txns.take(txn).expect("it waits");
+                let Wait::Debits { slack, .. } = &mut record.wait else {
+                    unreachable!("it waits for that")
+                };
+                *slack -= spent;
+                self.txns.put(record);
+            }
             let is_alone = !self.txns.locks.is_held_against(lock, Mode::Exclusive, txn);
             let age = self.txns.get(txn).expect("it waits").age();
             let holders = || self.txns.locks.unordered_holders(lock);
             // The oldest of some that wait for each other comes to this.
-            let is_still = spent == 0 || holders().nth(QUIET_HOLDERS_MAX).is_none();
-            let is_first = is_alone || is_still && holders().all(|it| it >= age);
-            if spent == 0 && !is_first {
-                continue;
-            }
-            let mut record = self.txns.take(txn).expect("it waits");
-            let Wait::Debits { slack, .. } = &mut record.wait else {
-                unreachable!("it waits for that")
-            };
-            let stands = spent > *slack;
-            *slack = slack.saturating_sub(spent);
-            record.flushed.extend(stands.then(|| lock.with_note(STANDS)));
-            self.txns.put(record);
-            if stands || is_first {
+            let most = if spent == 0 { STILL_HOLDERS_MAX } else { QUIET_HOLDERS_MAX };
+            if is_alone || holders().nth(most).is_none() && holders().all(|it| it >= age) {
                 self.wake(txn);
             }
         }

@@ -16,7 +16,7 @@ use crate::txn::Transactions;
 use crate::txn::locks::{Item, Lock, Mode};
 use crate::txn::record::{Kernels, Record, Told, Wait};
 use crate::txn::scope::{Interrupt, Scope};
-use crate::{BatchIndex, Fault, KernelId, Source, Time, escrow};
+use crate::{Fault, Source, Time, escrow};
 
 impl Crank<'_> {
     /// Whether this run takes locks, or could meet one.
@@ -373,9 +373,17 @@ impl State {
         self.put_record(record);
     }
 
-    /// Takes in a kernel's `Flushed`. The decisions before it are prompt, and so are delivered before those that this wakes.
-    pub fn take_flush(&mut self, peer: KernelId, batch: BatchIndex) {
-        self.txns.take_flush(peer, batch).into_iter().for_each(|txn| self.wake(txn));
+    /// Follows the inputs of a batch that has brought the last `Flushed` for a record. The decisions before that are prompt, and so come first.
+    ///
+    /// So do the batch's new calls. Otherwise one that was short would take their funds, and they would all have to be asked twice.
+    pub fn wake_flushed(&mut self, txn: TxnId) {
+        if self
+            .txns
+            .get(txn)
+            .is_some_and(|it| matches!(&it.wait, Wait::Flush { kernels, .. } if kernels.is_empty()))
+        {
+            self.wake(txn);
+        }
     }
 
     /// Follows a crank that has released locks or dropped a claim.
