@@ -1,10 +1,27 @@
-# A redo revokes a request without need in one story of a thousand
+# A redo revokes a request without need in about one story of two thousand
 
-**Open** for one of its two causes. The oracle found it in 2 of the seeds from 10,000 to 12,000, with nothing lost. Both requests were listed in the report. `oracle --recover nothing --seed N --trace` shows each.
+**Open** for two of its causes. The oracle finds it with nothing lost, and the report lists each such request. `oracle --recover nothing --seed N --trace` shows a story, as long as the kernel's schedule stays the same.
 
-- **Seed 10179 is fixed.** A callee on another kernel is refused a debit and fails, its caller goes on, and the same kernel is called again. A part forgets its tape once all of it is dropped, so its last crank's draft lacked that refusal, and the redo did not recall it. The draft now keeps it, and the redo recalls it unless the root has begun another pass since. The test is `a_refusal_is_recalled_though_its_part_has_dropped_that_call_and_served_another`.
-- **Seed 11056 is open.** A saga holds amounts side by side at a branch, and the home refuses one. By reading: a failed request had made the asset scarce, and is not run again. So the hold is refused after another number of waits. Each wait is a step, and only the last step's effects are dropped with the failure, so the dealings differ.
-- **Two more are open,** from 600 stories with relays. In one, a workflow's debit waited while its home gathered rights, and the redo refused it at once, which is the kind of seed 11056. In the other, a transaction that was open at the cut took its place in a line, and a later debit that had first passed it waited there. The request that had read that one's write was revoked. Both were listed.
+## Open
+
+- **A debit that waits at its home is paid by a credit that comes meanwhile** (seeds 13406 and 15849). A workflow at a branch asks the home, which recalls rights and decides later. That decision is no step. A redo's recall takes no time, so the home decides before the credit has its turn, and refuses. To try: log the home's decision as a step, and hold the home's task until its turn.
+- **A transfer is late by a deadline from before the cut** (seed 101679). By reading: its transaction was open at the cut, and has kept the deadline that it computed then. It first ended with a later time but with the calls of an earlier one. The redo makes those calls with the later time, and so after that deadline.
 - **The test.** `every_story_is_redone_exactly` is expected to fail.
 
-An independent check of waiting for funds saw two more on real nodes, which have no test. With the homes' kernel lost but no request, a transaction that had waited twice was revoked. With the roots' kernel lost, 7 of 100 changes that had been refused as `Short` were made, some from funds that came after their deadlines, since a redo does not look back. The reports listed all.
+An independent check of waiting for funds saw one more on real nodes, which has no test. With the homes' kernel lost but no request, a transaction that had waited twice was revoked.
+
+## Fixed
+
+Each has a test in `oracle/tests/recovery.rs`.
+
+| Seed | Cause | Now |
+|---|---|---|
+| 10179 | A part forgets its tape once all of it is dropped, so the log lacked a refusal that its caller had seen | The draft keeps it, and the redo recalls it unless the root has begun another pass |
+| 11056 | A workflow's change had waited, and the redo made or refused it at once. So the rest of its handler ran before its moment | Waits are recalled. A branch asks its home again, and a home refuses only after a wait |
+| 11432 | A transaction had passed a vat that was paused before the cut. It began anew, and found the vat paused | The pause is lifted and ordered again, which the operators' log shows |
+| 11432, shrunk | A pause was put off until a moved request's decision, and then came just before that | It follows the step |
+| 12087, 13442 | A reply met a lock and was delivered again, and then was not logged as a reply | It is logged alike either way |
+| 12757 | A transaction fell asleep for funds by news that was under way at the cut. Nothing woke it for its turn, so it was not cancelled again | It waits for its turn like those that slept at the cut |
+| 13406, in part | The refused debit was in no list. A change counted when it was asked for, and only amounts are compared if a handler has been told other places | A change that waits counts when it is made |
+
+Two stories with relays had differed too. One was of the kind of seed 11056. In the other, a transaction that was open at the cut took a place in a line that a later debit had first passed. Neither shows in 900 such stories now, but the second was not mended on purpose.

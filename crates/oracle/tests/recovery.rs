@@ -96,6 +96,37 @@ fn a_transaction_that_is_open_at_the_cut_passes_a_vat_that_was_paused_after_its_
 }
 
 #[test]
+fn a_reply_is_compared_though_it_has_met_a_lock_in_the_redo() {
+    let story = "kernels 2
+        network 733
+        cell c9
+        purse p7 9
+        at 0 r1 run p7 call p7 { near p7 { call c9 { emit } } }
+        at 0 r2 saga c9 work p7";
+    check_story(&story.parse().unwrap(), 13_442);
+}
+
+#[test]
+fn a_transaction_that_falls_asleep_after_the_cut_is_woken_for_its_turn() {
+    let story = "kernels 2
+        network 303
+        purse p17 8
+        purse p18 3
+        at 0 r13 run p17 call p18 { add -5 wait 247 }
+        at 0 cancel r13";
+    check_story(&story.parse().unwrap(), 12_757);
+}
+
+/// Its handler runs at a branch now, and is refused after a wait.
+#[test]
+fn a_debit_that_is_no_longer_made_is_listed() {
+    let story = Story::draw(13_406, &Feature::all(), None);
+    let rule =
+        recover(&App::build(), &story, (Loss::Nothing, 13_406), false).err().map(|it| it.rule);
+    assert!(rule.is_none_or(|it| it.ends_with("reports something")), "{rule:?}");
+}
+
+#[test]
 fn a_pause_follows_a_moved_request_that_had_passed_its_vat() {
     let story = "kernels 3
         network 1070 storms

@@ -331,6 +331,14 @@ impl Draft {
         self.dropped_refusals.extend(refusals.map(|it| (call, it)));
     }
 
+    /// What stays of the last run if that has rolled back, and has this number or a later one. Its reply need not show that.
+    pub fn mark_of_roll_back(&self, first: u64) -> Option<(u64, Effect, u64)> {
+        const MARK: u64 = u64::from_le_bytes(*b"rollback");
+        let &(name, run, number) = self.effects.last().filter(|it| it.2 >= first)?;
+        let digest = Digest { dealings: MARK, places: 0 };
+        Some((name, Effect { digest, amounts: MARK, stored: 0, is_leg: false, ..run }, number))
+    }
+
     /// Forgets the runs of the calls whose changes are dropped.
     pub fn drop_calls(&mut self, is_dropped: impl Fn(u32) -> bool) {
         for (_, runs) in self.served.extract_if(.., |it| is_dropped(it.0)) {

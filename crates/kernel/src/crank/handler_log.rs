@@ -274,10 +274,20 @@ impl Logging<'_, '_, '_> {
         if !is_made {
             add(&mut self.effect.digest.dealings, xxh3_64(b"refused"));
         }
+        // A change that waits may yet be refused, so it counts when it is resumed.
+        let waits = matches!(progress, Some(Progress::Wait(_)));
+        let counts =
+            is_made && !(waits && matches!(ask, EscrowAsk::Change(..) | EscrowAsk::Resume(_)));
+        if let (EscrowAsk::Resume(call), true) = (ask, counts) {
+            let list = self.writer.task.claims.waiting_for(call);
+            for (asset, amount) in list.into_iter().flat_map(read_amounts).flatten() {
+                add(&mut self.effect.amounts, weight(own, asset, amount));
+            }
+        }
         each_change(own, ask, |party, asset, amount| {
             let (name, weight) = (self.next_name(), weight(party, asset, amount));
             add(&mut self.effect.digest.dealings, xxh3_64(&weight.to_le_bytes()));
-            add(&mut self.effect.amounts, if is_made { weight } else { 0 });
+            add(&mut self.effect.amounts, if counts { weight } else { 0 });
             let is_refused = refusal.take_if(|it| *it == (party, asset, amount < 0)).is_some();
             let late = late.take().map(|it| Box::new(ActorId::new(it.actor_type, it.id)));
             let choice = late.map(Recalled::Late).or(is_refused.then_some(Recalled::Refusal));

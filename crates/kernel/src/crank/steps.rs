@@ -17,7 +17,7 @@ use crate::messages::txn::{LogicalTime, Placing, Setback, TxnId};
 use crate::outside::turns;
 use crate::state::State;
 use crate::tasks::task::{Phase, Purpose, Task, open_start};
-use crate::txn::record::Wait;
+use crate::txn::record::{Record, Wait};
 use crate::txn::scope::Interrupt;
 use crate::{
     Decision, Digest, Effect, Fault, HandlerRun, Held, LoggedStep, Moment, Notice, Outcome,
@@ -81,14 +81,21 @@ impl State {
 
     /// Has the transactions that wait for funds or for a callee wait for their turns too, since nothing else may wake them by then.
     pub fn hold_open_roots(&mut self) -> Result<(), Fault> {
-        let waiting = self.txns.unordered().filter(|it| matches!(it.wait, Wait::Wake));
-        let roots = waiting.filter_map(|it| Some((it.id(), it.root.as_ref()?.message.clone())));
-        let mut roots = Vec::from_iter(roots);
-        roots.sort_by_key(|(txn, _)| txn.number);
-        for (txn, message) in roots {
-            if let Some(Heading { head, .. }) = self.heading(&message)? {
-                self.hold(head, txn.number, turns::Waiter::Root(txn));
-            }
+        let mut open = Vec::from_iter(self.txns.unordered().map(Record::id));
+        open.sort_by_key(|txn| txn.number);
+        open.into_iter().try_for_each(|txn| self.hold_sleeping_root(txn))
+    }
+
+    /// The same for one, unless it has its turn or waits for that already. It may fall asleep by news that was under way at the cut.
+    #[cold]
+    pub fn hold_sleeping_root(&mut self, txn: TxnId) -> Result<(), Fault> {
+        let asleep = self.txns.get(txn).filter(|it| matches!(it.wait, Wait::Wake));
+        let Some(root) = asleep.and_then(|it| it.root.as_ref()) else { return Ok(()) };
+        if let Some(Heading { head, .. }) = self.heading(&root.message)?
+            && self.turns.of(head.name).is_none()
+            && self.turns.waiter(head.name).is_none()
+        {
+            self.hold(head, txn.number, turns::Waiter::Root(txn));
         }
         Ok(())
     }
@@ -157,7 +164,15 @@ impl State {
         verdict: Option<&Verdict<'_>>,
     ) -> Option<Heading> {
         let task = self.tasks.get(&InVat(task, message.lane.to))?;
-        let purpose = task.calls[task.find_call(call)?].purpose;
+        // Whether a reply has met a lock and is delivered again may differ in a redo.
+        let purpose = match task.calls[task.find_call(call)?].purpose {
+            Purpose::HeldBack if task.claims.waiting_for(call).is_some() => Purpose::EscrowChange,
+            Purpose::HeldBack if task.claims.transfers().any(|it| it.0 == call) => {
+                Purpose::Transfer
+            }
+            Purpose::HeldBack | Purpose::UndoableFetch => Purpose::Plain,
+            purpose => purpose,
+        };
         let actor = match &task.phase {
             Phase::Deciding { .. } => return None,
             Phase::Waiting { actor, .. } => actor.address(),

@@ -121,6 +121,13 @@ impl Claims {
         })
     }
 
+    /// The list of the changes that wait for a call to end, unless they are a transfer's.
+    pub fn waiting_for(&self, call: CallId) -> Option<&[u8]> {
+        let is_change = |it: &Stage| matches!(it, Stage::Waiting { .. } | Stage::Asked { .. });
+        let claim = self.list.iter().find(|it| is_change(&it.stage) && it.stage.waits_for(call));
+        Some(claim?.changes.read().ok()?)
+    }
+
     pub fn len(&self) -> usize {
         self.list.len()
     }

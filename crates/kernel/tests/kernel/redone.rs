@@ -2,12 +2,12 @@
 
 use crank_kernel::{Answer, Batch, Command, Key, Query};
 use crank_redo::Surviving;
-use deals_actors::Op::{Apply, ApplyUntil, Near};
+use deals_actors::Op::{Apply, ApplyUntil, CallUnlessNoted, Near};
 use probe_actors::Step::*;
 use serde_json::{Value, json};
 
 use crate::cluster::{Cluster, decode, encode};
-use crate::deals::{call, firms, name, transfer};
+use crate::deals::{call, firms, name, note, transfer};
 use crate::fate::Fate;
 use crate::network::Weather::Calm;
 use crate::recovery::Logs;
@@ -388,6 +388,20 @@ fn late_funds_do_not_pay_a_change_whose_refusal_is_lost() {
         paid.extend((after.cash_of(&ada) != 200).then_some((way, is_beyond_cut)));
     }
     assert_eq!(paid, []);
+}
+
+#[test]
+fn a_callee_that_first_rolled_back_does_not_pay_now() {
+    for homes in [[0, 1, 1, 1], [0, 1, 1, 2], [0, 1, 2, 1], [0, 1, 2, 0]] {
+        let (mut cluster, [lossy, root, desk, account]) = firms(3, homes);
+        let survive = cluster.members[0].log.len();
+        cluster.deal(&lossy, &[call(&desk, &[note("only quotes")])]);
+        cluster.deal(&root, &[CallUnlessNoted(desk, vec![call(&account, &[note("paid")])])]);
+        cluster.drain();
+        let (after, report) = Logs::losing(&cluster, survive).recover();
+        let notes = after.view::<Vec<String>>(&name(&account), "notes", &());
+        assert_eq!((notes.len(), report.changed.len()), (0, 1), "{homes:?}: {report:?}");
+    }
 }
 
 #[test]

@@ -273,7 +273,13 @@ impl Crank<'_> {
         if self.work.scope.is_interrupted() {
             return Err(failure);
         }
+        let (frame, logged) = (&self.work.scope.run.frame, beginning.logged);
+        let mut mark = None;
+        if frame.rolled_back.is_some() && frame.depth > 0 {
+            self.change_draft(|draft| mark = draft.mark_of_roll_back(logged));
+        }
         self.drop_since(beginning);
+        self.change_draft(|draft| draft.effects.extend(mark));
         let run = &mut self.work.scope.run;
         let result = run.frame.rolled_back.take().ok_or(failure)?;
         run.has_rolled_back = run.frame.depth == 0;

@@ -453,6 +453,9 @@ impl Crank<'_> {
         }
         self.vat = turn;
         self.keep_record(record);
+        if self.state.restores.is_redoing {
+            self.state.hold_sleeping_root(txn)?;
+        }
         Ok(())
     }
 

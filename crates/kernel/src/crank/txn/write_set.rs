@@ -28,7 +28,7 @@ pub(super) struct Beginning {
     undos: undo::Savepoint,
     calls: u32,
     deadline: Option<Box<Deadline>>,
-    logged: u64,
+    pub logged: u64,
 }
 
 impl Crank<'_> {

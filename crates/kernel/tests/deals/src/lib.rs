@@ -81,6 +81,8 @@ pub enum Op {
     Fail,
     /// Changes any assets, and waits for funds until that time. A refusal is only reported.
     ChangeUntil(Vec<(String, i64)>, u64),
+    /// Has a firm follow a script, and take that back if it has any note.
+    CallUnlessNoted(String, Vec<Op>),
 }
 
 /// What a script has read, and the timers that it has set.
@@ -131,6 +133,15 @@ impl Firm {
         follow(ctx, script).await?;
         let is_quote = word == std::hint::black_box("only a quote");
         if is_quote {
+            return Ok(ctx.roll_back(()));
+        }
+        Ok(())
+    }
+
+    #[public]
+    async fn run_unless_noted(ctx: Context<Self>, script: Vec<Op>) -> Result<()> {
+        follow(ctx, script).await?;
+        if ctx.read(|firm| !firm.notes.is_empty())? {
             return Ok(ctx.roll_back(()));
         }
         Ok(())
@@ -298,6 +309,7 @@ async fn take(ctx: Context<Firm>, op: Op, report: &mut Report) -> Result<()> {
         Op::SpinUnlessAsManyNotes(id) => {
             ctx.actor::<Firm>(&id).spin_unless(ctx.read(|firm| firm.notes.len())?).await?
         }
+        Op::CallUnlessNoted(id, script) => ctx.actor::<Firm>(&id).run_unless_noted(script).await?,
         Op::Fail => bail!("the script fails"),
     }
     Ok(())
