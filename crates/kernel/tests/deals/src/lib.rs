@@ -35,6 +35,8 @@ pub enum Op {
     Open(String),
     /// Pays so much by the time in the firm's last note.
     PayWhenDue(i64),
+    /// Has the firm in its last note follow a script.
+    CallNoted(Vec<Op>),
     /// Changes the firm's cash.
     Apply(i64),
     /// The same, with an undo.
@@ -81,6 +83,8 @@ pub enum Op {
     Fail,
     /// Changes any assets, and waits for funds until that time. A refusal is only reported.
     ChangeUntil(Vec<(String, i64)>, u64),
+    /// Has a firm follow a script, and take that back if it has any note.
+    CallUnlessNoted(String, Vec<Op>),
 }
 
 /// What a script has read, and the timers that it has set.
@@ -131,6 +135,15 @@ impl Firm {
         follow(ctx, script).await?;
         let is_quote = word == std::hint::black_box("only a quote");
         if is_quote {
+            return Ok(ctx.roll_back(()));
+        }
+        Ok(())
+    }
+
+    #[public]
+    async fn run_unless_noted(ctx: Context<Self>, script: Vec<Op>) -> Result<()> {
+        follow(ctx, script).await?;
+        if ctx.read(|firm| !firm.notes.is_empty())? {
             return Ok(ctx.roll_back(()));
         }
         Ok(())
@@ -243,6 +256,10 @@ async fn take(ctx: Context<Firm>, op: Op, report: &mut Report) -> Result<()> {
             let due = ctx.read(|firm| firm.notes.last().and_then(|it| it.parse().ok()))?;
             ctx.escrow().until(due.unwrap_or(0)).apply([("cash", -cash)]).await?
         }
+        Op::CallNoted(script) => {
+            let id = ctx.read(|firm| firm.notes.last().cloned())?.unwrap_or_default();
+            report.add(ctx.actor::<Firm>(&id).run(script).await?)
+        }
         Op::Apply(change) => ctx.escrow().apply([("cash", change)]).await?,
         Op::ApplyUndoable(change) => ctx.escrow().apply_undoable([("cash", change)]).await?,
         Op::ApplyUntil(change, deadline_ms) => {
@@ -298,6 +315,7 @@ async fn take(ctx: Context<Firm>, op: Op, report: &mut Report) -> Result<()> {
         Op::SpinUnlessAsManyNotes(id) => {
             ctx.actor::<Firm>(&id).spin_unless(ctx.read(|firm| firm.notes.len())?).await?
         }
+        Op::CallUnlessNoted(id, script) => ctx.actor::<Firm>(&id).run_unless_noted(script).await?,
         Op::Fail => bail!("the script fails"),
     }
     Ok(())
