@@ -41,11 +41,15 @@ impl DateCheck {
         let attempt = async {
             let Some(confirmed) = trust.witnesses().confirm(None).await else { return false };
             let fact = |map: &Map| Revoked::undating(grant, map, confirmed.clocks.late_ms);
-            if fact(&confirmed.map).is_none() {
-                return true;
+            if fact(&confirmed.map).is_some() {
+                tracing::warn!("token {} was signed by a clock that is ahead", grant.id);
+                if api.control.amend(|map| Ok(Vec::from_iter(fact(map)))).await.is_err() {
+                    return false;
+                }
             }
-            tracing::warn!("token {} was signed by a clock that is ahead", grant.id);
-            api.control.amend(|map| Ok(Vec::from_iter(fact(map)))).await.is_ok()
+            // The guard goes by the map on the disk.
+            api.control.until_kept().await;
+            true
         };
         self.is_due.store(timeout(DATING_LIMIT, attempt).await != Ok(true), Relaxed);
         *last_attempt = Some(Instant::now());
