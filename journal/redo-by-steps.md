@@ -25,6 +25,16 @@ Gone are the rehearsals, `Command::Withdraw`, the table of first values, the sec
 
 The other three were not traced, and pass now. A fifth cause showed in a second recovery: a part that was open at the cut found its deadline passed by the redo's clock. Only a root that sleeps is late in a redo. And a sixth once more actors split: a refusal was recalled only on the kernel that had made it, though its handler now ran at a branch. Every kernel recalls all refusals. A first idea was to make every message of a cancel a step. That would not do, since an ask also looks into lanes, and a redo's lanes are empty.
 
+**Measured on fresh seeds** (200,000 to 202,000), with `oracle --recover LOSS --from 200000 --seeds 2000`. The stories have deploys, pauses and cancels, but no repairs.
+
+| Loss | Checked | Fail |
+|---|---|---|
+| Nothing, with the cut forced back | The same answers, state and events, an empty report, and at most two passes | 1 of 2,000 (seed 201814). The report is not empty, so it was not silent. It is not traced |
+| One kernel's last batches | Each answer stands or is listed, and each surviving request with an effect in a lost batch is named | 0 of 2,000 |
+
+So the aim of one pass and no change is missed. The second row does not check the books, or that each revocation was needed. The kernel's tests of trades check those on a few seeds.
+Before the last three fixes, two recoveries in a row failed in 3 of the seeds from 100,000 to 102,000, each with a report that was not empty.
+
 **Limits.**
 
 - [About one fresh story in two thousand](bugs/redo-revokes-one-in-a-thousand.md) still has a request revoked without need. It is listed.

@@ -1,11 +1,12 @@
 # A redo revokes a request without need in about one story of two thousand
 
-**Open** for two of its causes. The oracle finds it with nothing lost, and the report lists each such request. `oracle --recover nothing --seed N --trace` shows a story, as long as the kernel's schedule stays the same.
+**Open** for at least two causes. The oracle finds it with nothing lost, and the report lists each such request. `oracle --recover nothing --seed N --trace` shows a story, as long as the kernel's schedule stays the same.
 
 ## Open
 
 - **A debit that waits at its home is paid by a credit that comes meanwhile** (seeds 13406 and 15849). A workflow at a branch asks the home, which recalls rights and decides later. That decision is no step. A redo's recall takes no time, so the home decides before the credit has its turn, and refuses. To try: log the home's decision as a step, and hold the home's task until its turn.
 - **A transfer is late by a deadline from before the cut** (seed 101679). By reading: its transaction was open at the cut, and has kept the deadline that it computed then. It first ended with a later time but with the calls of an earlier one. The redo makes those calls with the later time, and so after that deadline.
+- **Seed 201814** is not traced.
 - **The test.** `every_story_is_redone_exactly` is expected to fail.
 
 An independent check of waiting for funds saw one more on real nodes, which has no test. With the homes' kernel lost but no request, a transaction that had waited twice was revoked.
