@@ -17,6 +17,17 @@ impl Auditor<'_> {
         batches: RangeInclusive<BatchIndex>,
         is_wanted: impl Fn(&Input) -> bool,
     ) -> Result<Vec<(Attempt, Time)>, Finding> {
+        let found = self.pick_inputs(kernel, batches, |it| is_wanted(it).then_some(()))?;
+        Ok(found.into_iter().map(|(attempt, time, ())| (attempt, time)).collect())
+    }
+
+    /// The same, with what is picked from each.
+    pub(super) fn pick_inputs<T>(
+        &self,
+        kernel: KernelId,
+        batches: RangeInclusive<BatchIndex>,
+        pick: impl Fn(&Input) -> Option<T>,
+    ) -> Result<Vec<(Attempt, Time, T)>, Finding> {
         let (outline, mut found) = (self.history.outline(kernel)?, Vec::new());
         let (first, last) = (outline.seam.next().max(*batches.start()), *batches.end());
         for &span in outline.spans.iter().filter(|span| span.last >= first && span.first <= last) {
@@ -26,8 +37,8 @@ impl Auditor<'_> {
             for recorded in all.iter().filter(|it| (first..=last).contains(&it.index)) {
                 let batch = Batch::decode(&recorded.batch).map_err(|it| damaged(it.to_string()))?;
                 for (position, input) in (0..).zip(&batch.inputs) {
-                    if is_wanted(input) {
-                        found.push((Attempt { batch: recorded.index, position }, batch.time));
+                    if let Some(picked) = pick(input) {
+                        found.push((Attempt { batch: recorded.index, position }, batch.time, picked));
                     }
                 }
             }

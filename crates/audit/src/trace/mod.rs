@@ -5,6 +5,7 @@
 //! and a [`Scout`] on the receiving kernel follows each to its delivery, replaying from the last
 //! checkpoint that can come before it.
 
+mod cancelled;
 mod forecast;
 mod inputs;
 mod key;
@@ -62,6 +63,10 @@ pub struct Branch {
     /// The delivery.
     #[serde(flatten)]
     pub delivery: DeliveryView,
+    #[serde(skip)]
+    source: Source,
+    #[serde(skip)]
+    finished: Option<RequestId>,
 }
 
 /// A message that the history does not deliver.
@@ -86,6 +91,12 @@ struct Search<'a> {
     leads: Vec<Lead>,
     found: Vec<Delivery>,
     pending: Vec<Pending>,
+}
+
+impl Trace {
+    fn has(&self, id: DeliveryId) -> bool {
+        self.deliveries.iter().any(|it| it.delivery.id == id)
+    }
 }
 
 impl Subject {
@@ -113,7 +124,7 @@ impl<'a> Auditor<'a> {
     pub fn trace(&self, subject: Subject, limit: usize) -> Result<Trace, AuditError> {
         match subject {
             Subject::Request(_) => self.trace_from(subject, None, limit),
-            Subject::Delivery(id) => self.trace_back(id, None, limit),
+            Subject::Delivery(id) => self.widen_cancel(self.trace_back(id, None, limit)?, limit),
         }
     }
 
@@ -130,9 +141,7 @@ impl<'a> Auditor<'a> {
             let trace = self.trace_from(Subject::Delivery(first), request, limit)?;
             // The name of a lost delivery goes to another, which has not caused what that one did. And a
             // repair may name a delivery that knew nothing of its incident, which a forced recovery opened.
-            let is_found =
-                |id: &DeliveryId| trace.deliveries.iter().any(|it| it.delivery.id == *id);
-            let reached = causes.iter().position(is_found).unwrap_or(causes.len());
+            let reached = causes.iter().position(|id| trace.has(*id)).unwrap_or(causes.len());
             causes.truncate(reached);
             if trace.truncated || causes.is_empty() {
                 return Ok(trace);
@@ -360,7 +369,9 @@ impl Search<'_> {
                     _ => None,
                 };
             }
-            deliveries.push(Branch { depth, delivery: DeliveryView::of(delivery, legend) });
+            let Delivery { source, finished, .. } = delivery;
+            let delivery = DeliveryView::of(delivery, legend);
+            deliveries.push(Branch { depth, delivery, source, finished });
         }
         let (pending, truncated) = (self.pending, !self.leads.is_empty());
         Trace { request: request.map(|it| it.to_string()), outcome, deliveries, pending, truncated }

@@ -124,6 +124,34 @@ fn a_call_of_a_method_that_only_the_candidate_has_is_not_passed() {
 }
 
 #[test]
+fn a_long_transaction_is_tried_though_others_have_come_to_an_actor_that_it_has_passed() {
+    let candidate = Candidate::load(&SANDBOX, &crank_forge::app("deals")).unwrap();
+    for home in [0, 1] {
+        let mut cluster = Cluster::new(3, &["deals"], Weather::Calm, 0);
+        let [desk, busy, far, other] = [(0, "desk"), (home, "busy"), (1, "far"), (2, "other")]
+            .map(|it| cluster.id_on(it.0, "firm", it.1));
+        for id in [&desk, &busy, &far, &other] {
+            cluster.call(&format!("firm/{id}"), "open", &100).bytes();
+        }
+        let emit = json!({"Call": [busy, [{"Emit": "news"}]]});
+        let script = [vec![emit.clone()], vec![json!({"Call": [far, []]}); 100]].concat();
+        let long = cluster.start(&format!("firm/{desk}"), "run", &script);
+        let before = cluster.deliveries();
+        while cluster.deliveries() < before + 80 {
+            cluster.step();
+        }
+        assert!(cluster.fate(long).is_open());
+        while cluster.fate(long).is_open() {
+            cluster.call(&format!("firm/{other}"), "run", &[&emit]).bytes();
+        }
+        cluster.fate(long).bytes();
+        let record = Record::of(&cluster);
+        let tried = record.auditor(1).what_if(&candidate, None, Period::default(), 3).unwrap();
+        assert_eq!((tried.different, tried.skipped), (0, 0), "on {home}: {tried:?}");
+    }
+}
+
+#[test]
 fn whether_calls_are_taken_back_is_compared_wherever_they_ran() {
     let mut module = crank_forge::app("deals").to_vec();
     let place = memchr::memmem::find(&module, b"only a quote").unwrap();

@@ -337,6 +337,33 @@ fn a_trace_has_the_cancels_that_a_recovery_redid_on_any_kernel_and_no_others() {
 }
 
 #[test]
+fn the_trace_of_what_a_cancel_has_done_is_that_of_its_request() {
+    for request in [
+        "relay c0 relay c1 { relay c2 { sleep 9000 } }",
+        "saga c0 work p0 { hold -1 } work p1 { hold -9 wait 9000 }",
+    ] {
+        let story = format!(
+            "kernels 3\ncell c0\ncell c1\ncell c2\npurse p0 5\npurse p1 5\n\
+             at 9 r1 {request}\nat 9 r2 {request}\nat 40 cancel r1\nat 40 cancel r2\n\
+             at 90 last run c0 set"
+        );
+        let check = |told: Told| {
+            let trace = |subject| told.record.auditor(1).trace(subject, 999).unwrap();
+            for request in told.answers().into_keys() {
+                let whole = trace(Subject::Request(request));
+                for id in whole.deliveries.iter().map(|it| it.delivery.id) {
+                    let its = trace(Subject::Delivery(id));
+                    assert_eq!(its.request, whole.request, "{}: {id}", told.name);
+                    assert_eq!(json!(its), json!(whole), "{}: {id}", told.name);
+                }
+            }
+        };
+        check(Told::written(&story));
+        Told::redone(&story).for_each(check);
+    }
+}
+
+#[test]
 fn an_earlier_trace_goes_on_past_wakes_that_waited_for_their_turns_in_a_redo() {
     let check = |told: Told| {
         let deliveries = &told.record.deliveries;

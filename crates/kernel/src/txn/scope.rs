@@ -205,6 +205,13 @@ impl Scope {
 }
 
 impl RunState {
+    /// Whether it waits for what others have sent or decided. A rehearsal begins at the start, while a long transaction
+    /// goes on from its last step. It counts only if the real run has not had to wait.
+    #[inline(always)]
+    pub fn follows_others(&self) -> bool {
+        !self.is_repeat && !self.is_rehearsal
+    }
+
     /// Whether any handler so far has read the time, on any kernel.
     #[inline]
     pub fn rests_on_time(&self) -> bool {

@@ -439,7 +439,7 @@ impl Crank<'_> {
         if record.takes_locks && run.vats.last() != Some(&vat) {
             run.vats.push(vat);
         }
-        let is_suspended = self.state.mail.is_suspended(vat) && !run.is_repeat;
+        let is_suspended = self.state.mail.is_suspended(vat) && run.follows_others();
         if is_suspended && !self.state.mail.is_parked(vat) {
             return Err(self.stuck_at(Obstacle { vat, code: None }, to));
         }
@@ -588,7 +588,7 @@ impl Crank<'_> {
 
     pub(super) fn is_past_tape(&self) -> bool {
         let Scope { record, run, .. } = &self.work.scope;
-        run.cursor == record.tape.len() && !run.is_repeat
+        run.cursor == record.tape.len() && run.follows_others()
     }
 
     /// Lets go of everything, since a callee cannot run for now.

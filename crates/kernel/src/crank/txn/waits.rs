@@ -191,7 +191,7 @@ impl Crank<'_> {
     /// Precedes the refusal of a change, or an event. Another part that shares this lock may have been decided at its root
     /// already, and its client may be the one who asks now. So those roots are asked first.
     pub fn flush_holders(&mut self, actor: &ActorName, item: Item<'_>) {
-        if self.state.txns.locks.is_empty() || self.work.scope.run.is_repeat {
+        if self.state.txns.locks.is_empty() || !self.work.scope.run.follows_others() {
             return;
         }
         let (lock, record) = (Lock::of(actor, item), &self.work.scope.record);
