@@ -1,7 +1,8 @@
 //! From a cancel to the request that it has cancelled. No delivery of that request is among its causes.
 
-use crank_kernel::{Attempt, Command, Input, KernelId, RequestId, Source};
+use crank_kernel::{Attempt, BatchIndex, Command, DeliveryId, Input, KernelId, RequestId, Source};
 
+use super::inputs::LAST;
 use super::{Branch, Subject, Trace};
 use crate::{AuditError, Auditor, Finding, MessageView};
 
@@ -15,20 +16,36 @@ impl Auditor<'_> {
             return Ok(trace);
         };
         let id = delivery.id;
-        // A cancel that a recovery has redone stands for no command.
-        let finished = trace.deliveries.iter().filter_map(|it| it.finished);
-        for request in self.cancelled_by(id.kernel, *attempt)?.into_iter().chain(finished) {
-            match self.trace_from(Subject::Request(request), None, limit) {
-                Ok(whole) if whole.truncated || whole.has(id) => return Ok(whole),
-                // It has named no request of this history.
-                Ok(_) | Err(AuditError::Absent(_)) => {}
-                Err(AuditError::Earlier(..)) => {
-                    return self.trace_from(Subject::Delivery(id), Some(request), limit);
-                }
-                Err(error) => return Err(error),
+        let request = match self.cancelled_by(id.kernel, *attempt)? {
+            None => self.cancelled_in_redo(id)?,
+            named => named,
+        };
+        let Some(request) = request else { return Ok(trace) };
+        match self.trace_from(Subject::Request(request), None, limit) {
+            Ok(whole) if whole.truncated || whole.has(id) => Ok(whole),
+            // It has named no request of this history.
+            Ok(_) | Err(AuditError::Absent(_)) => Ok(trace),
+            Err(AuditError::Earlier(..)) => {
+                self.trace_from(Subject::Delivery(id), Some(request), limit)
+            }
+            Err(error) => Err(error),
+        }
+    }
+
+    /// A cancel that a recovery has redone stands for no command. Its step has only the tag of a request, which may be any kernel's.
+    fn cancelled_in_redo(&self, id: DeliveryId) -> Result<Option<RequestId>, AuditError> {
+        let redone = self.redone_cancels_on(id.kernel, BatchIndex(0))?;
+        let Some(&(.., tag)) = redone.iter().find(|it| it.0 == id) else { return Ok(None) };
+        let pick = |input: &Input| input.request().filter(|it| it.tag() == tag).cloned();
+        for kernel in self.kernels(None) {
+            if let Some((.., it)) = self.pick_inputs(kernel, BatchIndex(0)..=LAST, pick)?.pop() {
+                return match self.request_with_key(&it.actor, &it.key, Some(&it.principal)) {
+                    Err(AuditError::Absent(_)) => Ok(None),
+                    found => found.map(Some),
+                };
             }
         }
-        Ok(trace)
+        Ok(None)
     }
 
     fn cancelled_by(&self, kernel: KernelId, attempt: Attempt) -> Result<Option<RequestId>, Finding> {

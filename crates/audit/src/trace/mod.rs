@@ -65,8 +65,6 @@ pub struct Branch {
     pub delivery: DeliveryView,
     #[serde(skip)]
     source: Source,
-    #[serde(skip)]
-    finished: Option<RequestId>,
 }
 
 /// A message that the history does not deliver.
@@ -369,9 +367,9 @@ impl Search<'_> {
                     _ => None,
                 };
             }
-            let Delivery { source, finished, .. } = delivery;
+            let source = delivery.source;
             let delivery = DeliveryView::of(delivery, legend);
-            deliveries.push(Branch { depth, delivery, source, finished });
+            deliveries.push(Branch { depth, delivery, source });
         }
         let (pending, truncated) = (self.pending, !self.leads.is_empty());
         Trace { request: request.map(|it| it.to_string()), outcome, deliveries, pending, truncated }

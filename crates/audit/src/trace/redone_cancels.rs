@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use crank_abi::VatId;
 use crank_kernel::{
-    BatchIndex, Content, Delivery, DeliveryId, Input, KernelId, RecoveryInput, RequestId, Source,
+    BatchIndex, Content, Delivery, DeliveryId, Input, KernelId, RecoveryInput, RequestId, RequestTag, Source,
 };
 
 use super::inputs::LAST;
@@ -30,7 +30,8 @@ impl Auditor<'_> {
             return Ok(leads);
         }
         for (kernel, since) in reached {
-            for (id, source) in self.redone_cancels_on(kernel, since, request)? {
+            let all = self.redone_cancels_on(kernel, since)?.into_iter();
+            for (id, source, _) in all.filter(|it| it.2.digest_start() == request.key.start()) {
                 let (awaited, way) = (Awaited::Known(id, source), Way::Local(id.batch));
                 let lead = Lead::new(admission, kernel, VatId(0), awaited, way);
                 leads.push(Lead { repeat: Some(admission), ..lead });
@@ -39,12 +40,12 @@ impl Auditor<'_> {
         Ok(leads)
     }
 
-    fn redone_cancels_on(
+    /// Each with the request that it is for.
+    pub(super) fn redone_cancels_on(
         &self,
         kernel: KernelId,
         since: BatchIndex,
-        request: RequestId,
-    ) -> Result<Vec<(DeliveryId, Source)>, Finding> {
+    ) -> Result<Vec<(DeliveryId, Source, RequestTag)>, Finding> {
         let turns = self.find_inputs(kernel, since..=LAST, |it| cancels_in(it) > 0)?;
         let (mut found, mut done) = (Vec::new(), BatchIndex(0));
         let mut last = None::<Cursor<'_>>;
@@ -70,9 +71,8 @@ impl Auditor<'_> {
                 cursor.step(Some(&mut note))?;
                 queued = queued.saturating_sub(cancels.len());
                 for step in cursor.kernel.handler_log().take().steps {
-                    if step.head.request.digest_start() == request.key.start() {
-                        found.extend(cancels.remove_entry(&step.cranks.0));
-                    }
+                    let cancel = cancels.remove_entry(&step.cranks.0);
+                    found.extend(cancel.map(|(id, source)| (id, source, step.head.request)));
                 }
                 if queued == 0 {
                     break;

@@ -157,7 +157,7 @@ fn tree(trace: &Trace) -> String {
     // A chain of only children is drawn straight down, or a long task would drift off the page.
     let mut stems: Vec<String> = Vec::new();
     let (has_later_sibling, mut has_children) = relatives(&trace.deliveries);
-    for (place, Branch { depth, delivery }) in trace.deliveries.iter().enumerate() {
+    for (place, Branch { depth, delivery, .. }) in trace.deliveries.iter().enumerate() {
         let has_earlier_sibling = stems.len() > *depth;
         stems.truncate(*depth);
         let stem = stems.last().map_or("", String::as_str);

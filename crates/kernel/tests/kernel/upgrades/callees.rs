@@ -1,6 +1,7 @@
 //! An upgrade concerns a transaction's callee as it does any other handler.
 
 use super::*;
+use crate::recovery::Logs;
 
 #[test]
 fn its_failed_migration_holds_a_timer_back_until_it_is_mended() {
@@ -26,4 +27,22 @@ fn its_failed_migration_holds_a_timer_back_until_it_is_mended() {
         cluster.assert_no_incidents();
         cluster.assert_replays(1);
     }
+}
+
+#[test]
+fn a_request_that_it_has_failed_from_another_kernel_fails_alike_in_a_redo() {
+    let (mut cluster, [a, b, _]) = stage(Calm, 0);
+    let unlucky = &format!("purse/{}", cluster.id_on(2, "purse", "unlucky"));
+    cluster.deposit(unlucky, 13);
+    cluster.upgrade(2);
+    let survive = cluster.members[0].log.len();
+    cluster.call(&a, "give", &id(&b)).bytes();
+    cluster.drain();
+    let request = cluster.request(&b, "give", encode(&id(unlucky)));
+    let first = cluster.send(request.clone()).failure().clone();
+    cluster.deposit(&b, 5);
+    let (mut after, report) = Logs::losing(&cluster, survive).recover();
+    assert!(report.redone == 2 && report.changed.is_empty(), "{report:?}");
+    assert!(after.standing(1).paused.is_empty());
+    assert_eq!(*after.send(request).failure(), first);
 }
