@@ -1,6 +1,6 @@
 //! From a cancel to the request that it has cancelled. No delivery of that request is among its causes.
 
-use crank_kernel::{Attempt, BatchIndex, Command, DeliveryId, Input, KernelId, RequestId, Source};
+use crank_kernel::{Attempt, BatchIndex, Command, DeliveryId, Input, KernelId, Request, RequestId, Source};
 
 use super::inputs::LAST;
 use super::{Branch, Subject, Trace};
@@ -36,7 +36,7 @@ impl Auditor<'_> {
     fn cancelled_in_redo(&self, id: DeliveryId) -> Result<Option<RequestId>, AuditError> {
         let redone = self.redone_cancels_on(id.kernel, BatchIndex(0))?;
         let Some(&(.., tag)) = redone.iter().find(|it| it.0 == id) else { return Ok(None) };
-        let pick = |input: &Input| input.request().filter(|it| it.tag() == tag).cloned();
+        let pick = |input: &Input| input.request().filter(|it| it.tag() == tag).map(Request::parts);
         for kernel in self.kernels(None) {
             if let Some((.., it)) = self.pick_inputs(kernel, BatchIndex(0)..=LAST, pick)?.pop() {
                 return match self.request_with_key(&it.actor, &it.key, Some(&it.principal)) {
