@@ -1,6 +1,8 @@
 //! From a cancel to the request that it has cancelled. No delivery of that request is among its causes.
 
-use crank_kernel::{Attempt, BatchIndex, Command, DeliveryId, Input, KernelId, Request, RequestId, Source};
+use crank_kernel::{
+    Attempt, BatchIndex, Command, DeliveryId, Input, KernelId, Request, RequestId, Source,
+};
 
 use super::inputs::LAST;
 use super::{Branch, Subject, Trace};
@@ -48,7 +50,11 @@ impl Auditor<'_> {
         Ok(None)
     }
 
-    fn cancelled_by(&self, kernel: KernelId, attempt: Attempt) -> Result<Option<RequestId>, Finding> {
+    fn cancelled_by(
+        &self,
+        kernel: KernelId,
+        attempt: Attempt,
+    ) -> Result<Option<RequestId>, Finding> {
         let pick = |input: &Input| match input.command()? {
             Command::Cancel { request, .. } => Some(*request),
             _ => None,

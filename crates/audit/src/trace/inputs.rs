@@ -38,7 +38,11 @@ impl Auditor<'_> {
                 let batch = Batch::decode(&recorded.batch).map_err(|it| damaged(it.to_string()))?;
                 for (position, input) in (0..).zip(&batch.inputs) {
                     if let Some(picked) = pick(input) {
-                        found.push((Attempt { batch: recorded.index, position }, batch.time, picked));
+                        found.push((
+                            Attempt { batch: recorded.index, position },
+                            batch.time,
+                            picked,
+                        ));
                     }
                 }
             }

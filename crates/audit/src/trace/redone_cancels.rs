@@ -7,7 +7,8 @@ use std::collections::BTreeMap;
 
 use crank_abi::VatId;
 use crank_kernel::{
-    BatchIndex, Content, Delivery, DeliveryId, Input, KernelId, RecoveryInput, RequestId, RequestTag, Source,
+    BatchIndex, Content, Delivery, DeliveryId, Input, KernelId, RecoveryInput, RequestId,
+    RequestTag, Source,
 };
 
 use super::inputs::LAST;
