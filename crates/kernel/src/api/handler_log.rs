@@ -23,6 +23,8 @@ pub struct HandlerLog {
     pub entries: LogEntries,
     /// The events that a redo has muted.
     pub muted: EventLog,
+    /// The time of each one's step.
+    pub muted_times: Vec<Time>,
     /// The requests whose calls are to be described.
     pub sought: BTreeSet<RequestTag>,
     /// The latest runs of each step or part that has not been committed, by [owner](HandlerRun::owner).
@@ -327,6 +329,14 @@ impl Draft {
         let refusals =
             self.choices.extract_if(.., |it| matches!(it.1, Recalled::Refusal | Recalled::Late(_)));
         self.dropped_refusals.extend(refusals.map(|it| (call, it)));
+    }
+
+    /// What stays of the last run if that has rolled back, and has this number or a later one. Its reply need not show that.
+    pub fn mark_of_roll_back(&self, first: u64) -> Option<(u64, Effect, u64)> {
+        const MARK: u64 = u64::from_le_bytes(*b"rollback");
+        let &(name, run, number) = self.effects.last().filter(|it| it.2 >= first)?;
+        let digest = Digest { dealings: MARK, places: 0 };
+        Some((name, Effect { digest, amounts: MARK, stored: 0, is_leg: false, ..run }, number))
     }
 
     /// Forgets the runs of the calls whose changes are dropped.

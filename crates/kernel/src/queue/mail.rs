@@ -170,6 +170,13 @@ impl Mail {
         self.enqueue(kernel, message);
     }
 
+    /// Sends a frame that can be done without, unless half of the window is full.
+    pub fn send_if_room(&mut self, peer: KernelId, frame: Frame) {
+        if self.streams.has_room(peer, &self.quotas, 2) {
+            self.streams.send(peer, frame);
+        }
+    }
+
     /// Puts a message in the run queue, or in the outbox for another kernel. Returns its vat's backlog there.
     pub fn enqueue(&mut self, kernel: KernelId, message: Message) -> u64 {
         if kernel == self.id {
@@ -211,6 +218,8 @@ impl Mail {
                 Frame::Ping => {}
                 Frame::Flush(batch) => self.streams.send(peer, Frame::Flushed(batch)),
                 Frame::Flushed(batch) => news.flushed = Some(batch),
+                Frame::Ended(time, batch) => news.ended.push((time, batch)),
+                Frame::Border(border) => news.borders.push(*border),
                 Frame::IsLaneEmpty(lane, batch) => self.answer_about_lane(peer, lane, batch),
                 Frame::LaneIsEmpty(lane, batch) => self.home_lanes.clear(lane, batch),
                 Frame::Prompt(message) => self.post_prompt(message),
@@ -276,14 +285,20 @@ impl Mail {
     /// Its own is if it is far behind, has sent far more than has been delivered, or sends or gets a burst.
     pub fn delivered(&mut self, fuel: u64) -> Option<[VatId; 2]> {
         self.end_direct();
-        let (lane, weight, lane_length, backlog) = match self.arrivals.end_turn() {
-            Some(lane) => (lane, 1, 1, 0),
+        let far_behind = self.quotas.vat_backlog / FLOOD_PART_OF_LIMIT;
+        let (lane, weight, backlog, piles_up) = match self.arrivals.end_turn() {
+            Some(lane) => (lane, 1, 0, false),
             None => {
                 let lane_length = self.run_queue.front_lane_length();
                 let (message, backlog) = self.run_queue.pop(fuel);
                 self.run_queue.end_turn();
                 self.settle(&message);
-                (message.lane, message.weight(), lane_length, backlog)
+                let is_burst =
+                    lane_length > FLOOD_BURST && matches!(message.lane.from, Sender::Vat(_));
+                // Each message between a transaction's parts is awaited. Short batches would only keep those waiting.
+                let piles_up = (is_burst || backlog > far_behind)
+                    && !Letter::is_txn(message.letter.unchecked());
+                (message.lane, message.weight(), backlog, piles_up)
             }
         };
         if fuel > TURN_FUEL {
@@ -303,9 +318,7 @@ impl Mail {
         if self.posted.0 > FLOOD_BURST {
             return Some([vat, self.posted.1]);
         }
-        let gets_burst = lane_length > FLOOD_BURST && matches!(lane.from, Sender::Vat(_));
-        let is_behind = backlog.max(sent) > self.quotas.vat_backlog / FLOOD_PART_OF_LIMIT;
-        (gets_burst || is_behind).then_some([vat; 2])
+        (piles_up || sent > far_behind).then_some([vat; 2])
     }
 
     /// The packets that end a batch.

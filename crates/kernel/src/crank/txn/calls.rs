@@ -273,7 +273,13 @@ impl Crank<'_> {
         if self.work.scope.is_interrupted() {
             return Err(failure);
         }
+        let (frame, logged) = (&self.work.scope.run.frame, beginning.logged);
+        let mut mark = None;
+        if frame.rolled_back.is_some() && frame.depth > 0 {
+            self.change_draft(|draft| mark = draft.mark_of_roll_back(logged));
+        }
         self.drop_since(beginning);
+        self.change_draft(|draft| draft.effects.extend(mark));
         let run = &mut self.work.scope.run;
         let result = run.frame.rolled_back.take().ok_or(failure)?;
         run.has_rolled_back = run.frame.depth == 0;
@@ -433,7 +439,7 @@ impl Crank<'_> {
         if record.takes_locks && run.vats.last() != Some(&vat) {
             run.vats.push(vat);
         }
-        let is_suspended = self.state.mail.is_suspended(vat) && !run.is_repeat;
+        let is_suspended = self.state.mail.is_suspended(vat) && run.follows_others();
         if is_suspended && !self.state.mail.is_parked(vat) {
             return Err(self.stuck_at(Obstacle { vat, code: None }, to));
         }
@@ -582,7 +588,7 @@ impl Crank<'_> {
 
     pub(super) fn is_past_tape(&self) -> bool {
         let Scope { record, run, .. } = &self.work.scope;
-        run.cursor == record.tape.len() && !run.is_repeat
+        run.cursor == record.tape.len() && run.follows_others()
     }
 
     /// Lets go of everything, since a callee cannot run for now.
