@@ -8,6 +8,7 @@
 //! 3. The end's [border](Border) with the event's kernel, if their clocks were found to differ.
 //! 4. Their times. The event is first in a tie, since whatever learns of an end in the same millisecond has a border.
 
+use std::collections::btree_map::Entry::{Occupied, Vacant};
 use std::collections::{BTreeMap, HashMap};
 
 use crank_index::{End, EndsAround, Entry, Place};
@@ -176,11 +177,11 @@ impl Ends {
         if place.kernel == end.kernel || place.time.0.abs_diff(end.time.0) > CLOCK_SKEW_MAX_MS {
             return Ok(place <= end);
         }
-        let key = (end, place.kernel);
-        if !self.borders.contains_key(&key) {
-            self.borders.insert(key, home.border(end, place.kernel).await?);
-        }
-        Ok(place < self.borders[&key])
+        let border = match self.borders.entry((end, place.kernel)) {
+            Occupied(known) => *known.get(),
+            Vacant(unknown) => *unknown.insert(home.border(end, place.kernel).await?),
+        };
+        Ok(place < border)
     }
 }
 

@@ -131,22 +131,22 @@ impl Firm {
 
     /// Follows a script, and takes it back if the word is the one that this module has.
     #[public]
-    async fn quote(ctx: Context<Self>, (script, word): (Vec<Op>, String)) -> Result<()> {
+    async fn quote(ctx: Context<Self>, (script, word): (Vec<Op>, String)) -> Result<u8> {
         follow(ctx, script).await?;
         let is_quote = word == std::hint::black_box("only a quote");
         if is_quote {
-            return Ok(ctx.roll_back(()));
+            return Ok(ctx.roll_back(0));
         }
-        Ok(())
+        Ok(0)
     }
 
     #[public]
-    async fn run_unless_noted(ctx: Context<Self>, script: Vec<Op>) -> Result<()> {
+    async fn run_unless_noted(ctx: Context<Self>, script: Vec<Op>) -> Result<u8> {
         follow(ctx, script).await?;
         if ctx.read(|firm| !firm.notes.is_empty())? {
-            return Ok(ctx.roll_back(()));
+            return Ok(ctx.roll_back(0));
         }
-        Ok(())
+        Ok(0)
     }
 
     /// Follows the first script as a workflow, and leaves the second to a firm's transaction.
@@ -315,7 +315,9 @@ async fn take(ctx: Context<Firm>, op: Op, report: &mut Report) -> Result<()> {
         Op::SpinUnlessAsManyNotes(id) => {
             ctx.actor::<Firm>(&id).spin_unless(ctx.read(|firm| firm.notes.len())?).await?
         }
-        Op::CallUnlessNoted(id, script) => ctx.actor::<Firm>(&id).run_unless_noted(script).await?,
+        Op::CallUnlessNoted(id, script) => {
+            _ = ctx.actor::<Firm>(&id).run_unless_noted(script).await?
+        }
         Op::Fail => bail!("the script fails"),
     }
     Ok(())
