@@ -152,6 +152,23 @@ fn a_long_transaction_is_tried_though_others_have_come_to_an_actor_that_it_has_p
 }
 
 #[test]
+fn a_transaction_that_becomes_long_with_its_last_reply_does_the_same() {
+    let mut cluster = Cluster::new(2, &["deals"], Weather::Calm, 0);
+    let [desk, far] = [(0, "desk"), (1, "far")].map(|it| cluster.id_on(it.0, "firm", it.1));
+    for id in [&desk, &far] {
+        cluster.call(&format!("firm/{id}"), "open", &100).bytes();
+    }
+    for count in 1..40 {
+        let script = [vec![json!({"Apply": 7})], vec![json!({"Call": [far, []]}); count]].concat();
+        cluster.call(&format!("firm/{desk}"), "run", &script).bytes();
+    }
+    let candidate = Candidate::load(&SANDBOX, &crank_forge::app("deals")).unwrap();
+    let tried = Record::of(&cluster).auditor(1).what_if(&candidate, None, Period::default(), 1);
+    let tried = tried.unwrap();
+    assert_eq!((tried.different, tried.skipped), (0, 0), "{tried:?}");
+}
+
+#[test]
 fn whether_calls_are_taken_back_is_compared_wherever_they_ran() {
     let mut module = crank_forge::app("deals").to_vec();
     let place = memchr::memmem::find(&module, b"only a quote").unwrap();

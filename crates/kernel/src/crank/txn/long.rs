@@ -34,7 +34,17 @@ impl Crank<'_> {
     #[inline(always)]
     pub(super) fn will_run_long(&mut self) -> bool {
         let record = &self.work.scope.record;
-        (record.is_long || record.tape.len() > LONG_TAPE_ENTRIES) && self.become_long()
+        (record.is_long || record.tape.len() > LONG_TAPE_ENTRIES) && self.begin_long()
+    }
+
+    /// A rehearsal stays short. But it must hold amounts as the real run will, which takes locks from now on.
+    #[cold]
+    fn begin_long(&mut self) -> bool {
+        if self.work.scope.run.is_rehearsal && !self.state.restores.is_redoing {
+            self.take_locks_from_now();
+            self.work.scope.run.is_tentative = false;
+        }
+        self.become_long()
     }
 
     /// Precedes a callee. Has a transaction that has used a crank's fuel give up its turn, and come back as a long one.
