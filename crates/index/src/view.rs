@@ -86,6 +86,16 @@ pub struct End {
     pub place: Place,
     /// The crank that has committed it, if that is known.
     pub decision: Option<DeliveryId>,
+    /// Whether it is from before an upgrade. Only [`EndsAround::note_upgrade`] can tell.
+    pub is_earlier: bool,
+}
+
+impl EndsAround {
+    /// Marks those up to the last batch of an earlier format.
+    pub fn note_upgrade(&mut self, seam: BatchIndex) {
+        let ends = self.previous.iter_mut().chain(self.next.as_mut().map(|it| &mut it.0));
+        ends.for_each(|it| it.is_earlier = it.place.batch <= seam);
+    }
 }
 
 type Answered<T> = Result<Result<T, Unanswered>, StoreError>;
@@ -163,6 +173,7 @@ impl View {
                     backdate,
                     DeliveryId { kernel, batch, position: crank },
                 ),
+                is_earlier: false,
             };
             if (since..at).contains(&end.place) {
                 ends.previous = ends.previous.max(Some(end));

@@ -7,6 +7,8 @@
 //! 2. One kernel's own order, if it has committed both, or both count there.
 //! 3. The end's [border](Border) with the event's kernel, if their clocks were found to differ.
 //! 4. Their times. The event is first in a tie, since whatever learns of an end in the same millisecond has a border.
+//!
+//! An end from before an upgrade has no borders, and goes by the order of feeds, as it did when it was stored.
 
 use std::collections::btree_map::Entry::{Occupied, Vacant};
 use std::collections::{BTreeMap, HashMap};
@@ -167,21 +169,30 @@ impl Ends {
         &mut self,
         home: Home<'_>,
         Occurrence { place, decision, .. }: Occurrence,
-        End { place: end, decision: ends }: End,
+        end: End,
     ) -> Result<bool, ApiError> {
-        if let Some((own, ends)) =
-            decision.zip(ends).filter(|it| it.0.kernel == it.1.kernel && it.0 != it.1)
-        {
-            return Ok(own < ends);
+        if let Some(precedes) = precedes_without_border((place, decision), end) {
+            return Ok(precedes);
         }
-        if place.kernel == end.kernel || place.time.0.abs_diff(end.time.0) > CLOCK_SKEW_MAX_MS {
-            return Ok(place <= end);
-        }
+        let end = end.place;
         let border = match self.borders.entry((end, place.kernel)) {
             Occupied(known) => *known.get(),
             Vacant(unknown) => *unknown.insert(home.border(end, place.kernel).await?),
         };
         Ok(place < border)
+    }
+}
+
+/// Whether an event precedes an end, unless only a border can tell.
+fn precedes_without_border(
+    (place, decision): (Place, Option<DeliveryId>),
+    End { place: end, decision: ends, is_earlier }: End,
+) -> Option<bool> {
+    match decision.zip(ends) {
+        _ if is_earlier => Some(place <= end),
+        Some((own, ends)) if own.kernel == ends.kernel && own != ends => Some(own < ends),
+        _ => (place.kernel == end.kernel || place.time.0.abs_diff(end.time.0) > CLOCK_SKEW_MAX_MS)
+            .then_some(place <= end),
     }
 }
 
@@ -278,4 +289,23 @@ impl<'a> Home<'a> {
             Err(untold) => Err(untold.into_error(kernel)),
         }
     }
+}
+
+#[test]
+fn a_tie_with_an_end_from_before_an_upgrade_is_decided_as_it_was_then() {
+    use crank_kernel::BatchIndex;
+    let on = |kernel| Place {
+        time: Time(5),
+        kernel: KernelId(kernel),
+        batch: BatchIndex(7),
+        position: 0,
+    };
+    let verdicts = |seam| {
+        let end = End { place: on(1), decision: None, is_earlier: false };
+        let mut ends = EndsAround { previous: Some(end), next: None };
+        ends.note_upgrade(BatchIndex(seam));
+        [0, 2].map(|kernel| precedes_without_border((on(kernel), None), ends.previous.unwrap()))
+    };
+    assert_eq!(verdicts(7), [Some(true), Some(false)]);
+    assert_eq!(verdicts(6), [None; 2]);
 }

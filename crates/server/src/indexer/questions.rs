@@ -104,8 +104,18 @@ impl Indexer {
             }
             Question::Ends { kernel, at_least, actor, since, at } => {
                 self.catch_up(vec![(kernel, at_least)], Place::START).await;
-                let ends = move |it: &Index| it.ends_around((kernel, at_least), &actor, since, at);
-                self.read(move |index| Answer::Ends(ends(index))).await
+                let history = self.histories.get(kernel);
+                let read = move |index: &Index| {
+                    let mut found = index.ends_around((kernel, at_least), &actor, since, at);
+                    if let Ok(ends) = &mut found
+                        && (ends.previous.is_some() || ends.next.is_some())
+                        && let Some(summary) = history.and_then(|it| it.summary())
+                    {
+                        ends.note_upgrade(summary.seam);
+                    }
+                    Answer::Ends(found)
+                };
+                self.read(read).await
             }
             Question::Stretch(kernel, edges) => {
                 let read =

@@ -75,6 +75,8 @@ fn a_token_that_a_fast_clock_has_signed_is_revoked_with_its_principal_but_a_slow
     revoke(&mut cluster, 2, "bob");
     for (token, node) in [(&used, 2), (&used, 3), (&unused, 3)] {
         token.wait_until(&mut cluster, node, "token_revoked");
+        let refusal = token.get(&cluster, node, "/v1/token").body;
+        assert!(String::from_utf8_lossy(&refusal).contains("a clock that is ahead"), "{refusal:?}");
     }
 
     mishaps.set(Mishap::ClockAheadSeconds, -60);

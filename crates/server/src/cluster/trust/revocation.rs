@@ -99,11 +99,15 @@ impl Triggers {
         }
     }
 
+    /// Whether the token was seen before its date.
+    pub fn is_undated(&self, map: &Map) -> bool {
+        map.note(&self.undated).is_some()
+    }
+
     pub fn are_in(&self, map: &Map) -> bool {
         let is_later = |name| {
-            map.note(name).is_some_and(|note| {
-                self.issued_ms <= time_in(note) || map.note(&self.undated).is_some()
-            })
+            map.note(name)
+                .is_some_and(|note| self.issued_ms <= time_in(note) || self.is_undated(map))
         };
         let id = self.by_id.rsplit('/').next().unwrap_or_default().as_bytes();
         let is_spared = || map.note(SPARED).is_some_and(|it| it == id);

@@ -90,7 +90,14 @@ impl Pass {
         match &self.0 {
             Some(holder) if holder.time_left().is_zero() => Err(token_expired()),
             Some(holder) if holder.triggers.are_in(&holder.maps.borrow()) => {
-                Err(unauthorized("token_revoked", "this token was revoked"))
+                let detail = match holder.triggers.is_undated(&holder.maps.borrow()) {
+                    true => {
+                        "this token was signed by a clock that is ahead of the cluster's, so any revocation of its \
+                             principal and any restore ends it; set that clock, and sign another"
+                    }
+                    false => "this token was revoked",
+                };
+                Err(unauthorized("token_revoked", detail))
             }
             Some(_) if self.has_lost_its_key() => {
                 Err(unauthorized("token_revoked", "the issuer has withdrawn this token's key"))
@@ -112,7 +119,7 @@ impl Pass {
         if let Some(holder) = &self.0 {
             holder.date_check.run(api, &holder.grant).await;
         }
-        self.check().map_err(|refusal| refusal.about("a token from a clock that is ahead"))
+        self.check()
     }
 
     /// The same as [`check`](Self::check), for work that is under way. A node whose lease has lapsed does not blame the token.
