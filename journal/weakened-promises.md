@@ -44,10 +44,10 @@ An independent check has read these arguments against the code, and they hold as
 
 | The promise | What is left | Second reading |
 |---|---|---|
-| W2: old code's copy of a row keeps new fields, or is refused | The same bytes may be a copy or a new value, so [new fields belong to the key](new-fields-belong-to-the-key.md). A cautious refusal is possible, with false alarms | No proof, as it says. It is a wrong answer with no warning |
+| W2: old code's copy of a row keeps new fields, or is refused | The same bytes may be a copy or a new value, so [new fields belong to the key](new-fields-belong-to-the-key.md). A cautious refusal is possible, with false alarms | No proof, as it says. It is a wrong answer with no warning. `old_codes_copy_of_a_row_keeps_its_new_fields_or_is_refused` is expected to fail |
 | W4, W9, W35: a recovery revokes only what it must | [Some redos are not exact](bugs/redo-revokes-one-in-a-thousand.md) | No proof. The argument above covers only requests that rest on lost batches |
 | W34: one replica notices a passing error | It could run each batch twice | No proof. It argues from cost |
-| W3: messages keep their order | One that waits for funds lets later ones pass, and a branch's call can pass its earlier message | No proof. To hold the lane could starve a message of funds that come behind it, but its deadline would end that. The branch's call is a plain bug |
+| W3: messages keep their order | One that waits for funds lets later ones pass, and a branch's call can pass its earlier message | No proof. To hold the lane could starve a message of funds that come behind it, but its deadline would end that. The branch's call is a plain bug. Both have tests in `split_order.rs` that are expected to fail |
 | W5: a recovery stops only what it must | It seals all kernels, though no longer for a time that grows with the history | No proof. Only kernels that took packets from beyond the cut must go back |
 | W11, W32: a close passes beside waiters, and sees every open trade | It fails beside a waiter with an undo, and cannot see amounts in fields | No proof. A waiter with an undo may be half a trade, so W11 is given up for a safe close. That amounts in fields look like any value excuses a false alarm, and not a close that passes |
 | W12: a forced close is in the logbook | The manual promises only the node's log | No proof, and a fix is near. The order is logged with its principal, but in the control kernel, whose logbook no route shows |
@@ -60,8 +60,8 @@ Someone who wrote none of it read each argument against the code, and ran nothin
 
 | The text | Verdict |
 |---|---|
-| [Given-up nodes](bugs/old-nodes-confirm-beside-the-restored-cluster.md) must be dead, or in reach of the new cluster or the store | **Proved in part.** A node that reaches neither looks healthy to itself, and a lease would break the promise that requests never wait for the store. But without a store, reach is not enough. A node that starts waits one second for a call, and confirms requests if that is late. After 30 days no call comes. Nor is the second after a suspension proved: its file names a fix |
+| [Given-up nodes](bugs/old-nodes-confirm-beside-the-restored-cluster.md) must be dead, or in reach of the new cluster or the store | **Proved in part.** A node that reaches neither looks healthy to itself, and a lease would break the promise that requests never wait for the store. But without a store, reach is not enough. A node that starts waits one second for a call, and confirms requests if that is late. After 30 days no call comes. The manual now says so. Nor is the second after a suspension proved: its file names a fix |
 | [Two flipped bits](bugs/two-flips-stop-two-voters.md#what-no-fix-can-reach), and a restart of the other voter | **Proved,** given the promise that a kernel stays shut when most of its disks are lost. The same two disks can hold a confirmed batch. It is a wait, and no wrong answer |
-| [A timer behind its own flood](bugs/k62-timer-waits-for-its-own-flood.md) | **Proved only above the ceiling,** where memory must stay bounded. Below it, the file names a design that was not built. So there is no proof for a timer that sends over 4 KiB, or whose flood passes its kernel by, goes round by replies, or has a paused one beside it. No test shows those |
+| [A timer behind its own flood](bugs/k62-timer-waits-for-its-own-flood.md) | **Proved only above the ceiling,** where memory must stay bounded. Below it, the file names a design that was not built. So there is no proof for a timer that sends over 4 KiB, or whose flood passes its kernel by, goes round by replies, or has a paused one beside it. A test shows the first |
 | [A key of format 5 has no look-up](bugs/k76-earlier-key-has-no-look-up.md) | **No proof.** It shows that no node can replay for each look-up. But the upgrade could replay once, with the old program, and build the index. That would also keep such a text key from [running again](bugs/text-key-runs-again-after-a-gap.md) |
 | [One method can spend four cranks' fuel](bugs/one-transaction-holds-its-kernel.md) at once | **No proof.** It follows from giving up turns only at calls, and a bound of one crank would end it. The kernel waits about 0.4 s, and no answer is wrong. The new bounds on a transaction's memory are clear refusals |

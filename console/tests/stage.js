@@ -129,12 +129,13 @@ export class Cluster {
   }
 
   /** Opens a buyer, a seller and their contract, each on a kernel of its own. */
-  async openMarket() {
+  async openMarket(suffix = "") {
     const kernels = [];
     const open = async (stem, argument) => {
       for (let number = 1; ; number++) {
-        const { kernel } = await this.call(stem + number, "open", argument);
-        if (!kernels.includes(kernel)) return (kernels.push(kernel), stem + number);
+        const name = stem + suffix + number;
+        const { kernel } = await this.call(name, "open", argument);
+        if (!kernels.includes(kernel)) return (kernels.push(kernel), name);
       }
     };
     const buyer = await open("firm/harbour", { cash: 1_000_000, holdings: {} });

@@ -41,6 +41,24 @@ test("every step of a trade across three kernels is shown", async () => {
   });
 });
 
+test("a firm's history tells a rejected trade from a settled one", async () => {
+  const { buyer, contract } = await cluster.openMarket("apart");
+  await cluster.call(contract, "settle", { qty: 50, price: 1 });
+  const { result } = await cluster.call(contract, "settle", { qty: 9000, price: 1 });
+  assert.equal(result.status, "rejected");
+  await until("the hold's release", async () => {
+    const { deliveries } = await cluster.crank(["changes", cluster.url(1), buyer]);
+    return deliveries.filter((it) => /commit/.test(it.message.step)).length === 2;
+  });
+  await visit(browser, `${cluster.url(1)}/#/actors/${buyer}`, async (page) => {
+    const changes = page.getByRole("listbox", { name: "Changes" }).getByRole("option");
+    await shows(changes, /roll back call/);
+    assert.equal(await changes.filter({ hasText: "commit" }).count(), 1);
+    await changes.filter({ hasText: "roll back" }).click();
+    await shows(panel(page, "Chosen delivery"), "a transaction: roll back call");
+  });
+});
+
 test("a trade on one kernel shows its calls, and whose rows it changed", async () => {
   let home;
   const open = async (stem, argument) => {

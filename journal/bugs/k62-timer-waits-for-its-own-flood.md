@@ -11,3 +11,4 @@
   With the ceiling, every small timer could run below it and memory would stay bounded. That was not built: during a pause, a timer whose handler sends much would then leave dead letters, where now it only waits.
 - **The tests.** Without the fix, `kernel/backlogs::a_timer_ends_a_flood_that_goes_on_until_it_runs` found that its timer still waited. So did `a_timer_waits_for_a_flood_between_kernels_only_while_that_stands_still`.
 - **The cost.** None without such a flood.
+- **Expected to fail,** for what is left: `a_timer_that_sends_a_few_pages_ends_its_flood`.

@@ -7,3 +7,4 @@
 - **What is left.** Format 5 stored no answers beyond the key window. They come only from a replay under its rules, which this program does not have. [`crank trace --key`](earlier-key-cannot-be-traced.md) runs the old program for that, and reads all of a kernel's earlier segments, which no node could do for each unknown key.
 - **The test.** `a_key_that_was_forgotten_before_the_upgrade_is_found_and_never_runs_again`.
 - **The cost.** One more read for such a look-up.
+- **Expected to fail,** for what is left: `a_key_that_format_5_has_forgotten_can_be_looked_up`.

@@ -19,6 +19,10 @@ import { historyOf, positionOf, Timeline } from "./timeline";
 
 const ROWS = 200;
 
+/** A step that runs no method says what became of a transaction's calls. */
+const labelOf = (it: Delivery) =>
+  handlerOf(it)?.method ?? ("step" in it.message ? it.message.step.split(",")[0] : "");
+
 export function Past({ type, id, at = "" }: Address & { at?: string }) {
   const name = `${type}/${id}`;
   const [delivery, time] = at.split("@");
@@ -116,7 +120,7 @@ function Steps({ first, at }: { first: Timeline; at: string }) {
           {(it) => (
             <div class="step">
               <time class="quiet">{moment(it.time_ms)}</time>
-              <b class="name">{plain(handlerOf(it)?.method ?? "")}</b>
+              <b class="name">{plain(labelOf(it))}</b>
               <span class="gist">
                 {timeline.partOf(it) !== name && `branch ${it.kernel}: `}
                 {gist(it)}

@@ -159,6 +159,11 @@ impl Kernel {
         self.state.unanswered_calls()
     }
 
+    /// Whether it remembers a request with this key.
+    pub fn knows_key(&self, key: crate::KeyDigest) -> Result<bool, Fault> {
+        Ok(self.state.keys.find(key, self.state.head.time)?.is_some())
+    }
+
     /// The requests that it has admitted and that have not ended, oldest first.
     pub fn open_requests(&self) -> Vec<crate::RequestId> {
         let running = self.state.keys.running();

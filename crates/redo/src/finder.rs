@@ -1,9 +1,13 @@
 //! Finds requests in a kernel's batches.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
 use std::collections::btree_map::Entry;
 
-use crank_kernel::{Attempt, Batch, BatchIndex, Input, RecoveryInput, Redo, Request, RequestId};
+use crank_kernel::{
+    Attempt, Batch, BatchIndex, Input, Notice, RecoveryInput, Redo, Request, RequestId,
+};
+use rustc_hash::FxHashSet;
 
 use crate::first_run::FirstRun;
 use crate::{Error, Survivors};
@@ -30,11 +34,42 @@ impl<'a> Finder<'a> {
     pub fn request(&mut self, id: RequestId) -> Option<Request> {
         let earliest = id.batch.0.saturating_sub(QUEUED_BATCHES_MAX).max(1);
         for index in (earliest..=id.batch.0).rev().map(BatchIndex) {
-            if let Some(request) = find(self.batch(index).ok()?, id) {
+            let requests = requests_in(self.batch(index).ok()?);
+            if let Some(request) = requests.into_iter().find(|it| it.digest() == id.key) {
                 return Some(request);
             }
         }
         None
+    }
+
+    /// Those of some requests that no batch has brought in. Each batch is read once, from the latest back.
+    pub fn absent(&self, mut ids: Vec<RequestId>) -> Vec<RequestId> {
+        let mut sought = FxHashSet::from_iter(ids.iter().map(|it| it.key));
+        // An earlier recovery may have added one, or its client may have sent it again.
+        for notice in self.run.after(self.run.floor).iter().flat_map(|it| &it.notices) {
+            if let Notice::Saved(_, id) = notice {
+                sought.remove(&id.key);
+            }
+        }
+        ids.sort_unstable_by_key(|it| Reverse(it.batch));
+        let mut read = u64::MAX;
+        for id in &ids {
+            let earliest = id.batch.0.saturating_sub(QUEUED_BATCHES_MAX).max(1);
+            while sought.contains(&id.key) && read > earliest {
+                read = id.batch.0.min(read - 1);
+                let Ok(batch) = self.run.batch(self.survivors, BatchIndex(read)) else {
+                    // Nothing shows that it is lost, as in a gap or before an upgrade. So it is for the next one too.
+                    sought.remove(&id.key);
+                    read += 1;
+                    break;
+                };
+                for request in requests_in(&batch) {
+                    sought.remove(&request.digest());
+                }
+            }
+        }
+        ids.retain(|it| sought.contains(&it.key));
+        ids
     }
 
     /// What admits a request again, if it is the one that this attempt has brought in. It has the outcome that an earlier redo gave it unrun.
@@ -62,13 +97,16 @@ impl<'a> Finder<'a> {
     }
 }
 
-/// It also looks in the batch that an earlier recovery has given up.
-fn find(batch: &Batch, id: RequestId) -> Option<Request> {
-    batch.inputs.iter().find_map(|input| match input {
-        Input::Recovery(input) => match &**input {
-            RecoveryInput::Echo { batch, .. } => find(&Batch::decode(batch).ok()?, id),
-            _ => None,
-        },
-        _ => input.request().filter(|it| it.digest() == id.key).cloned(),
-    })
+/// With those of the batch that an earlier recovery has given up.
+fn requests_in(batch: &Batch) -> Vec<Request> {
+    let mut requests = Vec::new();
+    for input in &batch.inputs {
+        if let Input::Recovery(input) = input
+            && let RecoveryInput::Echo { batch, .. } = &**input
+        {
+            requests.extend(Batch::decode(batch).iter().flat_map(requests_in));
+        }
+        requests.extend(input.request().cloned());
+    }
+    requests
 }

@@ -159,6 +159,13 @@ pub enum Error {
     /// A client's record cannot be true.
     #[error("the record of request {0} cannot be used: {1}")]
     Record(RequestId, String),
+    /// Records name batches that survive, but not with their requests.
+    #[error(
+        "{} of the records name batches that survive without their requests, as when an earlier recovery or \
+         restore has lost those; take them out, and have their clients send them again with the same keys",
+        .0.len()
+    )]
+    Absent(Vec<RequestId>),
 }
 
 /// How many passes the redo can afford for its added requests.
@@ -181,6 +188,7 @@ pub fn recover(survivors: &dyn Survivors, progress: &Progress) -> Result<Recover
     let runs = ids.into_par_iter().with_max_len(1).map(|id| FirstRun::of(survivors, id, progress));
     let (runs, kernels): (Vec<_>, Vec<_>) = runs.collect::<Result<_, _>>()?;
     let mut cut = Cut::latest(runs, |it| survivors.cut_by(it))?;
+    records::check_early_records(survivors, &cut, &kernels)?;
     // One that does not go back need not be run from its checkpoint again for the first pass.
     let unless_cut =
         |(kernel, run): (Kernel, &FirstRun)| cut.beyond(run.id).is_empty().then_some(kernel);

@@ -1,12 +1,16 @@
 //! Puts lost requests back, from what their clients have kept.
 
 use bytes::Bytes;
-use crank_kernel::{Attempt, BatchIndex, Moment, Notice, Outcome, Redo, Request, RequestId};
+use crank_kernel::{
+    Attempt, BatchIndex, Kernel, Moment, Notice, Outcome, Redo, Request, RequestId,
+};
 use rustc_hash::{FxHashMap, FxHashSet};
 
 use crate::cut::Cut;
+use crate::finder::Finder;
 use crate::first_run::FirstRun;
 use crate::script::{Action, Decisions, Entry, Place, Retry};
+use crate::{Error, Survivors};
 
 /// A request that was confirmed, and its answer.
 #[derive(Debug, Clone)]
@@ -19,6 +23,29 @@ pub struct ClientRecord {
     pub batch: BatchIndex,
     /// The result, as CBOR.
     pub result: Bytes,
+}
+
+/// Fails if records name batches that survive, but their requests have not run. After an earlier recovery or a restore, other
+/// batches may have the numbers of the lost ones.
+///
+/// The kernels are those after the last batches that survive.
+pub fn check_early_records(
+    survivors: &dyn Survivors,
+    cut: &Cut,
+    kernels: &[Kernel],
+) -> Result<(), Error> {
+    let mut absent = Vec::new();
+    for (run, kernel) in cut.runs().iter().zip(kernels) {
+        let is_early = |id: &RequestId| id.kernel == run.id && id.batch <= cut.ends(run.id).certain;
+        let mut unknown = Vec::new();
+        for id in survivors.records().iter().map(|it| it.id).filter(is_early) {
+            if !kernel.knows_key(id.key).map_err(|it| Error::Fault(run.id, run.end(), it))? {
+                unknown.push(id);
+            }
+        }
+        absent.extend(Finder::new(survivors, run).absent(unknown));
+    }
+    if absent.is_empty() { Ok(()) } else { Err(Error::Absent(absent)) }
 }
 
 /// The first steps of those of a kernel's records that were admitted in lost batches.

@@ -81,7 +81,8 @@ fn a_split_firms_totals_are_what_its_trades_add_up_to_at_a_consistent_cut() {
             let mut sums = vec![shown.map(gain).sum::<i64>()];
             for it in record.deliveries.iter().filter(|it| !is_before(it.id)) {
                 let has_voted = it.resumed.iter().all(|vote| is_before(*vote));
-                let is_commit = has_voted && it.content == Content::Transaction("commit".into());
+                let is_commit = has_voted
+                    && matches!(&it.content, Content::Transaction(step) if step.contains("commit"));
                 let Source::Delivery(root) = it.source else { continue };
                 if is_commit && is_before(root) && gain(it) != 0 {
                     let with = Vec::from_iter(sums.iter().map(|sum| sum + gain(it)));

@@ -376,7 +376,8 @@ impl Options {
         let describe = || format!("{phase}{redo}{}", from_checkpoints(&progress));
         let recovery = &showing(describe, || {
             Recovery::plan((&sources, &records), (&sandbox, &progress), &redo)
-        })?;
+        })
+        .map_err(|error| records::with_lines(error, &self.add))?;
         let listed = maps.iter().flat_map(crank_server::snapshots_in).chain(snapshots);
         let listed = BTreeMap::from_iter(listed.map(|it| (it.id.clone(), it)));
         let snapshots: (Vec<_>, Vec<_>) = listed.values().partition(|it| recovery.keeps(it));

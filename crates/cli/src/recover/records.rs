@@ -1,8 +1,10 @@
 //! Reads clients' own records of their calls: on each line a call of `/v1/batch`, with the members of its answer.
 
-use std::path::Path;
+use std::collections::BTreeSet;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, anyhow, ensure};
+use crank_audit::RecoveryError;
 use crank_json::Argument;
 use crank_kernel::{ActorId, BatchIndex, Request, RequestId};
 use crank_redo::ClientRecord;
@@ -53,6 +55,23 @@ pub fn read(path: &Path) -> Result<Vec<ClientRecord>> {
     let records: Vec<_> = lines.map(parse).collect::<Result<_>>()?;
     ensure!(!records.is_empty(), "{} has no record", path.display());
     Ok(records)
+}
+
+/// Adds to an error about records on which lines they are.
+pub fn with_lines(error: RecoveryError, paths: &[PathBuf]) -> anyhow::Error {
+    let ids = match &error {
+        RecoveryError::Redo(crank_redo::Error::Record(id, _)) => BTreeSet::from([*id]),
+        RecoveryError::Redo(crank_redo::Error::Absent(ids)) => ids.iter().copied().collect(),
+        _ => return error.into(),
+    };
+    let lines_in = |path: &PathBuf| {
+        let text = crank_files::read_text(path).ok()?;
+        let is_meant = |line| parse(line).is_ok_and(|it| ids.contains(&it.id));
+        let numbers = (1_u64..).zip(text.lines()).filter(|it| is_meant(it.1));
+        let numbers = Vec::from_iter(numbers.map(|it| it.0.to_string()));
+        (!numbers.is_empty()).then(|| format!("line {} of {}", numbers.join(", "), path.display()))
+    };
+    anyhow::Error::from(error).context(Vec::from_iter(paths.iter().filter_map(lines_in)).join("; "))
 }
 
 fn parse(line: &str) -> Result<ClientRecord> {

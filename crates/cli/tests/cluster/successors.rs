@@ -10,7 +10,7 @@ use tempfile::TempDir;
 
 use crate::archive::{passes, path};
 use crate::lost_disks::recover;
-use crate::stage::{is_open, open_firm_on, replica, setup};
+use crate::stage::{crank, is_open, open_firm_on, replica, setup};
 
 /// A cluster of one node with a store, a firm on it, and an export.
 struct Original {
@@ -59,6 +59,22 @@ pub fn begin_restore(export: &str, is_refused: bool) -> Cluster {
         false => drop(new.wait_until_serving().unwrap()),
     }
     new
+}
+
+/// See `journal/bugs/old-nodes-confirm-beside-the-restored-cluster.md`.
+#[test]
+#[should_panic(expected = "both clusters confirm requests")]
+fn an_old_cluster_without_a_store_confirms_nothing_though_its_successors_call_is_late() {
+    let mut old = setup(1, 1).shape(1, 1, 1).start().unwrap();
+    let export = path(&old, "export");
+    crank(&old, &["history", "export", &export]);
+    old.kill(&[1]).unwrap();
+    let mut new = begin_restore(&export, false);
+    new.pause(&[1]).unwrap();
+    old.restart(&[1]).unwrap();
+    let serves = old.wait_until_serving().is_ok();
+    let opening = tidewater::actors::open_firm("late", 1, &std::collections::BTreeMap::new());
+    assert!(!serves || old.send(&opening).is_err(), "both clusters confirm requests");
 }
 
 fn assert_is_refused(export: &str, words: &str) {

@@ -251,6 +251,23 @@ impl Dropped {
     }
 }
 
+/// As a trace shows them, which counts from 1.
+impl fmt::Display for Dropped {
+    fn fmt(&self, out: &mut fmt::Formatter<'_>) -> fmt::Result {
+        for (nth, &(first, end)) in self.0.iter().take(SHOWN_RANGES_MAX).enumerate() {
+            let and = if nth == 0 { "" } else { " and " };
+            match end - first {
+                1 => write!(out, "{and}call {end}")?,
+                _ => write!(out, "{and}calls {} to {end}", first + 1)?,
+            }
+        }
+        if self.0.len() > SHOWN_RANGES_MAX { out.write_str(" and more") } else { Ok(()) }
+    }
+}
+
+/// A long transaction may drop thousands.
+const SHOWN_RANGES_MAX: usize = 4;
+
 /// One call inside a transaction.
 #[derive(Debug, Clone, Copy)]
 pub(crate) struct Call<'a> {
@@ -537,7 +554,8 @@ impl fmt::Display for TxnMessage<'_> {
             Self::Probe(..) => out.write_str("say when this vat takes messages again"),
             Self::Adopt(_) => out.write_str("decide this request here"),
             Self::FailMoved(_, failure) => write!(out, "fail it: {}", failure.message),
-            Self::Commit(_) => out.write_str("commit"),
+            Self::Commit(it) if it.dropped.0.is_empty() => out.write_str("commit"),
+            Self::Commit(it) => write!(out, "roll back {}, and commit any others", it.dropped),
             Self::Abort(id) => write!(out, "abort attempt {}", id.attempt + 1),
             Self::Report(id, why) => write!(out, "attempt {} ends: {why}", id.attempt + 1),
             Self::Awaited(_) => out.write_str("another waits for this one"),

@@ -134,10 +134,21 @@ fn a_timer_ends_its_flood_although_a_message_waits_for_a_paused_actor() {
     end_a_flood_by_a_timer(cluster);
 }
 
-fn end_a_flood_by_a_timer(mut cluster: Cluster) {
+/// See `journal/bugs/k62-timer-waits-for-its-own-flood.md`.
+#[test]
+#[should_panic(expected = "the timer still waits")]
+fn a_timer_that_sends_a_few_pages_ends_its_flood() {
+    end_a_flood_by_a_timer_that_sends(cluster(1), LargeSend("other".into(), 8 << 10));
+}
+
+fn end_a_flood_by_a_timer(cluster: Cluster) {
+    end_a_flood_by_a_timer_that_sends(cluster, Send("other".into(), vec![]));
+}
+
+fn end_a_flood_by_a_timer_that_sends(mut cluster: Cluster, send: probe_actors::Step) {
     let script = [Call("clock".into(), vec![Sleep(DAY_MS)]), Circle(MB)];
     let tickets: Vec<_> = (0..560).map(|_| cluster.begin("looper", &script)).collect();
-    cluster.tell("looper", &[After(2 * DAY_MS, vec![Add(1), Send("other".into(), vec![])])]);
+    cluster.tell("looper", &[After(2 * DAY_MS, vec![Add(1), send])]);
     cluster.drain();
     cluster.time.0 += DAY_MS;
     cluster.run_until(|cluster| count_open(cluster, &tickets) == 0);

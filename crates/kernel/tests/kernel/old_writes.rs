@@ -142,6 +142,15 @@ fn a_copy_under_a_new_key_gets_the_new_fields_that_up_gives_it() {
     }
 }
 
+/// W2 in `journal/weakened-promises.md`.
+#[test]
+#[should_panic(expected = "the copy has lost a field")]
+fn old_codes_copy_of_a_row_keeps_its_new_fields_or_is_refused() {
+    let (cluster, task) = handle_cards("wait and copy");
+    let frozen = cluster.view::<Vec<String>>(PURSE, "frozen", &());
+    assert!(cluster.fate(task).is_open() || frozen.len() == 2, "the copy has lost a field");
+}
+
 /// This is the known issue K70, so the test is expected to fail. The versions are in `purses/src/words.rs`.
 #[test]
 #[should_panic(expected = "the actor cannot be read")]

@@ -126,7 +126,7 @@ fn booked(before: &Cluster, survive: usize, after: &Cluster) -> BTreeMap<String,
 }
 
 /// Every request that was answered, with its id and its answer.
-fn answered(cluster: &Cluster) -> Vec<(Request, RequestId, BatchIndex, Outcome)> {
+pub fn answered(cluster: &Cluster) -> Vec<(Request, RequestId, BatchIndex, Outcome)> {
     let inputs = cluster.members.iter().flat_map(|it| &it.log).flat_map(|it| &it.0.inputs);
     let requests = inputs
         .filter_map(|it| if let Input::Request(it) = it { Some((it.digest(), it)) } else { None });

@@ -1,7 +1,7 @@
 //! What a recovery does with single requests that lay beyond its cut.
 
-use crank_kernel::{Answer, Batch, Command, Key, Query};
-use crank_redo::Surviving;
+use crank_kernel::{Answer, Batch, Command, Key, Outcome, Query};
+use crank_redo::{ClientRecord, Error, Surviving};
 use deals_actors::Op::{Apply, ApplyUntil, CallUnlessNoted, Near};
 use probe_actors::Step::*;
 use serde_json::{Value, json};
@@ -10,7 +10,7 @@ use crate::cluster::{Cluster, decode, encode};
 use crate::deals::{call, firms, name, note, transfer};
 use crate::fate::Fate;
 use crate::network::Weather::Calm;
-use crate::recovery::Logs;
+use crate::recovery::{Logs, answered};
 use crate::transfers::Market;
 
 pub fn puppets() -> (Cluster, [String; 2]) {
@@ -388,6 +388,42 @@ fn late_funds_do_not_pay_a_change_whose_refusal_is_lost() {
         paid.extend((after.cash_of(&ada) != 200).then_some((way, is_beyond_cut)));
     }
     assert_eq!(paid, []);
+}
+
+/// What clients have kept of kernel 0's successes after a batch.
+fn records_after(cluster: &Cluster, survive: usize) -> Vec<ClientRecord> {
+    let record = |(request, id, batch, outcome)| match outcome {
+        Outcome::Returned(result) => Some(ClientRecord { request, id, batch, result }),
+        _ => None,
+    };
+    let all = answered(cluster).into_iter().filter_map(record);
+    all.filter(|it| it.id.kernel.0 == 0 && it.batch.0 > survive as u64).collect()
+}
+
+#[test]
+fn a_record_that_an_earlier_recovery_has_lost_is_refused_unless_it_has_run_again() {
+    let (mut cluster, [near, _]) = puppets();
+    cluster.tell(&near, &[Add(1)]);
+    let survive = cluster.members[0].log.len();
+    cluster.tell(&near, &[Add(10)]);
+    let records = records_after(&cluster, 0);
+    let lost = records_after(&cluster, survive).remove(0);
+    let (mut cluster, _) = Logs::losing(&cluster, survive).recover();
+    // It begins with the random keys that it began with before.
+    cluster.random = rand::SeedableRng::seed_from_u64(2);
+    let with_records = |cluster: &mut Cluster| {
+        let survive = cluster.members[0].log.len();
+        cluster.tell(&near, &[Add(0)]);
+        let mut logs = Logs::losing(cluster, survive);
+        logs.3.clone_from(&records);
+        crank_redo::recover(&logs, &Default::default()).map(|it| it.report.added)
+    };
+    // The new history uses the lost batch's number again.
+    (0..5).for_each(|_| _ = cluster.tell(&near, &[Add(0)]));
+    let refusal = with_records(&mut cluster);
+    assert!(matches!(&refusal, Err(Error::Absent(ids)) if *ids == [lost.id]), "{refusal:?}");
+    cluster.send(lost.request).bytes();
+    assert_eq!(with_records(&mut cluster).unwrap(), 0);
 }
 
 #[test]

@@ -104,6 +104,21 @@ fn a_timer_that_sends_at_a_branch_runs_once() {
     assert_eq!(cluster.notes_of(&auditor), ["due"]);
 }
 
+/// W3 in `journal/weakened-promises.md`.
+#[test]
+#[should_panic(expected = "a later message has passed")]
+fn a_message_that_waits_for_funds_keeps_its_place() {
+    let (mut cluster, [clerk, book]) = firms(1, [0, 0]);
+    let waits = vec![deals_actors::Op::ApplyUntil(-101, cluster.time.0 + 60_000), note("first")];
+    cluster.deal(&clerk, &[Send(book.clone(), waits), Send(book.clone(), vec![note("second")])]);
+    cluster.drain();
+    cluster.deal(&book, &[deals_actors::Op::Apply(1)]);
+    cluster.pass_time(100);
+    let notes = cluster.notes_of(&book);
+    assert_eq!(notes.len(), 2);
+    assert_eq!(notes, ["first", "second"], "a later message has passed");
+}
+
 /// The branch cannot know of them without asking its home.
 #[test]
 #[should_panic(expected = "the call has passed")]

@@ -126,11 +126,28 @@ fn a_task_of_format_5_sends_its_undos_after_the_upgrades() {
 #[test]
 #[should_panic(expected = "the key has run again")]
 fn a_text_key_that_format_5_has_forgotten_never_runs_again() {
+    let mut new = after_format_5_has_forgotten_a_key();
+    let repeat = new.wait_for("the index", |new| Some(add(new, "k")).filter(|it| it.status != 503));
+    assert_ne!(repeat.unwrap().status, 200, "the key has run again");
+}
+
+/// See `journal/bugs/k76-earlier-key-has-no-look-up.md`.
+#[test]
+#[should_panic(expected = "the key has no look-up")]
+fn a_key_that_format_5_has_forgotten_can_be_looked_up() {
+    let mut new = after_format_5_has_forgotten_a_key();
+    let look = |new: &Cluster| new.get(1, "/v1/keys/puppet/p/k").ok().filter(|it| it.status != 503);
+    assert_eq!(new.wait_for("the index", look).unwrap().status, 200, "the key has no look-up");
+}
+
+fn add(cluster: &Cluster, key: &str) -> crank_client::Response {
+    post(cluster, 1, "puppet/p/perform", &[("idempotency-key", key)], r#"[{"Add": 1}]"#)
+}
+
+/// Its text key is `k`.
+fn after_format_5_has_forgotten_a_key() -> Cluster {
     let oldest = format_5().app(release(5).app("probe")).flags(["--key-window-ms", "4000"]);
     let mut oldest = oldest.start().unwrap();
-    let add = |it: &Cluster, key: &str| {
-        post(it, 1, "puppet/p/perform", &[("idempotency-key", key)], r#"[{"Add": 1}]"#)
-    };
     // A kernel keeps an expired key for a while, and the upgrade would find it there.
     for key in ["k", "later", "still-later", "last"] {
         let answer = body(&add(&oldest, key), 200);
@@ -142,7 +159,5 @@ fn a_text_key_that_format_5_has_forgotten_never_runs_again() {
         };
         oldest.wait_for("the key to be forgotten", is_forgotten).unwrap();
     }
-    let mut new = upgrade_from(5, oldest);
-    let repeat = new.wait_for("the index", |new| Some(add(new, "k")).filter(|it| it.status != 503));
-    assert_ne!(repeat.unwrap().status, 200, "the key has run again");
+    upgrade_from(5, oldest)
 }

@@ -62,6 +62,50 @@ fn an_earlier_stall_is_traced_to_the_outcome_that_an_operator_has_given_since() 
     assert_eq!(trace["outcome"]["result"], json!(["by hand"]), "{trace}");
 }
 
+/// A transaction whose callee sets a timer, in another vat.
+const BELLS: &str = r#"
+import { actor, ctx, method, view } from "crankworks";
+@actor export class Desk {
+  @method async order(): Promise<void> { await ctx.actor(Bell, "b").set(); }
+}
+@actor export class Bell {
+  rings = 0;
+  @method set(): void { ctx.after(10, ctx.me(Bell).ring()); }
+  @method ring(): void { this.rings++; }
+  @view count(): number { return this.rings; }
+}
+"#;
+
+/// See `journal/bugs/earlier-trace-calls-a-fired-timer-pending.md`.
+#[test]
+#[should_panic(expected = "the timer's delivery is missing")]
+fn an_earlier_trace_has_a_transactions_timer_that_has_fired() {
+    let mut old = old_setup("probe", 1, 1).start().unwrap();
+    let project = old.folder().join("bells");
+    std::fs::create_dir_all(project.join("src")).unwrap();
+    let package = json!({"name": "bells", "version": "1.0.0", "type": "module", "crankworks": {}});
+    let config =
+        json!({"extends": "./.crankworks/typescript/sdk/tsconfig.json", "include": ["src"]});
+    std::fs::write(project.join("package.json"), package.to_string()).unwrap();
+    std::fs::write(project.join("tsconfig.json"), config.to_string()).unwrap();
+    std::fs::write(project.join("src/bells.ts"), BELLS).unwrap();
+    let mut build = std::process::Command::new(super::OLD.crank());
+    crank_forge::run(build.arg("build").current_dir(&project)).unwrap();
+    crank(&old, &["deploy", project.join("target/apps/bells.wasm").to_str().unwrap()]);
+    let request = crank(&old, &["call", "desk/d", "order"])["request"].take();
+    let has_rung =
+        |it: &Cluster| (crank(it, &["read", "bell/b", "count"])["result"] == 1).then_some(());
+    old.wait_for("the timer", has_rung).unwrap();
+
+    let [export, converted] = ["export", "converted"].map(|name| old.folder().join(name));
+    crank(&old, &["history", "export", export.to_str().unwrap()]);
+    passes(&mut upgrade(&old, &export, &converted));
+    let trace = passes(with_old(&old, &["trace"]).arg(&converted).arg(request.as_str().unwrap()));
+    let deliveries = trace["deliveries"].as_array().unwrap();
+    let has_timer = deliveries.iter().any(|it| it["handler"]["method"] == "ring");
+    assert!(has_timer, "the timer's delivery is missing: {trace}");
+}
+
 #[test]
 fn the_end_of_an_export_is_a_receipt_even_if_it_lies_at_the_upgrade() {
     let old = old_setup("probe", 1, 1).start().unwrap();
