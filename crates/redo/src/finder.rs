@@ -58,8 +58,10 @@ impl<'a> Finder<'a> {
             while sought.contains(&id.key) && read > earliest {
                 read = id.batch.0.min(read - 1);
                 let Ok(batch) = self.run.batch(self.survivors, BatchIndex(read)) else {
-                    // Nothing shows that it is lost, as in a gap or before an upgrade. So it is for the next one too.
-                    sought.remove(&id.key);
+                    // Without its own batch nothing shows that it is lost, as in a gap or before an upgrade.
+                    if read == id.batch.0 {
+                        sought.remove(&id.key);
+                    }
                     read += 1;
                     break;
                 };

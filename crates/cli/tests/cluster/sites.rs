@@ -211,7 +211,10 @@ fn a_promotion_of_standbys_that_were_given_up_loses_nothing() {
     };
     cluster.wait_for("site b to be missed", is_down).unwrap();
     crank(&cluster, &["sites", "lost", "b", "--url", &cluster.node(1).url]);
-    let is_opened = |it: &Cluster| try_to_open(it, 1, "late").ok().filter(|it| it.status == 200);
+    let is_opened = |it: &Cluster| {
+        // An earlier try may have opened it.
+        try_to_open(it, 1, "late").ok().filter(|it| it.status == 200 || it.status == 422)
+    };
     cluster.wait_for("the opening", is_opened).unwrap();
 
     cluster.kill(&[1, 3, 5]).unwrap();

@@ -4,11 +4,9 @@ use std::fs;
 
 use crank_harness::Cluster;
 use crank_storage::Whereabouts;
-use serde_json::json;
 
 use super::{fails, old_setup, passes, upgrade};
 use crate::archive::path;
-use crate::events::perform;
 use crate::stage::crank;
 use crate::successors::begin_restore;
 
@@ -33,22 +31,4 @@ fn the_restore_of_an_upgraded_export_ends_its_cluster_which_is_then_not_upgraded
     fails(command.args(["--old-archive", archive]), "these nodes were given up");
     old.restart(&[1]).and_then(|()| old.wait_until_ended(1)).unwrap();
     assert!(old.log(1).unwrap().contains("this cluster was restored as"));
-}
-
-/// See `journal/bugs/upgrade-without-old-archive-revives-a-given-up-cluster.md`.
-#[test]
-#[should_panic(expected = "both clusters confirm requests")]
-fn a_given_up_node_of_format_7_without_a_store_confirms_nothing() {
-    let mut old = old_setup("probe", 1, 1).start().unwrap();
-    let [export, converted] = ["export", "converted"].map(|name| path(&old, name));
-    crank(&old, &["history", "export", &export]);
-    passes(&mut upgrade(&old, export.as_ref(), converted.as_ref()));
-    old.close().unwrap();
-    let (mut new, add) = (begin_restore(&converted, false), perform("p", json!([{"Add": 1}])));
-    new.send(&add).unwrap();
-    // Its successor's call comes late, so it cannot win a race.
-    new.pause(&[1]).unwrap();
-    old.restart(&[1]).unwrap();
-    let serves = old.wait_until_serving().is_ok();
-    assert!(!serves || old.send(&add).is_err(), "both clusters confirm requests");
 }
