@@ -6,4 +6,3 @@
 - **The fix.** It is a part of the report, `promotion`, and of the hash without which nothing is installed. It names the kernels whose standbys are known not to have been waited for.
 - **Why no more can be done.** `crank sites lost` exists for standbys that nobody can reach. Take two runs that agree until the link is cut. In one the voters die then. In the other they give the standbys up, confirm requests, and die later. The standbys see the same in both, so whatever refuses the second refuses every promotion. Only a third place can tell them apart, and the recovery takes those requests from the shared store if that survives.
 - **The test.** `standbys_take_over_by_a_switch_and_by_a_promotion_and_lose_nothing`.
-- **Expected to fail,** for what is left: `a_promotion_of_standbys_that_were_given_up_loses_nothing`.

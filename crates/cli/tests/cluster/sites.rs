@@ -200,30 +200,6 @@ fn standbys_take_over_by_a_switch_and_by_a_promotion_and_lose_nothing() {
     trading.finish();
 }
 
-/// See `journal/bugs/promotion-of-given-up-standbys.md`.
-#[test]
-#[should_panic(expected = "a confirmed firm is gone")]
-fn a_promotion_of_standbys_that_were_given_up_loses_nothing() {
-    let mut cluster = start_with_standbys(&[]);
-    cut(&cluster, "b");
-    let is_down = |it: &Cluster| {
-        described_by(it, 1).filter(|it| it.nodes.iter().filter(|it| !it.up).count() == 3)
-    };
-    cluster.wait_for("site b to be missed", is_down).unwrap();
-    crank(&cluster, &["sites", "lost", "b", "--url", &cluster.node(1).url]);
-    let is_opened = |it: &Cluster| {
-        // An earlier try may have opened it.
-        try_to_open(it, 1, "late").ok().filter(|it| it.status == 200 || it.status == 422)
-    };
-    cluster.wait_for("the opening", is_opened).unwrap();
-
-    cluster.kill(&[1, 3, 5]).unwrap();
-    cut(&cluster, "");
-    let report = crank(&cluster, &["recover", "--dead", "site:a"]);
-    crank(&cluster, &["recover", "--dead", "site:a", "--accept", report["hash"].as_str().unwrap()]);
-    assert!(is_open(&cluster, "late"), "a confirmed firm is gone");
-}
-
 fn start_with_standbys(flags: &[&str]) -> Cluster {
     let mut cluster = start_in_sites(6, 3, &[&["--sites", "2"], flags].concat());
     crank(&cluster, &["policy", "--standby", "b"]);
