@@ -12,6 +12,8 @@ To retract a name's later events and publish them anew would not have done: the 
 
 **A wrong guess.** The first version kept the redo's order among all of one kernel's events. But a redo runs steps that use different actors side by side, so an addressed event passed its recipient's end.
 
-**Its limit.** Only the time at which a lost step began is known. So an addressed event and a `destroy` that were under way at once can change places, if either was lost.
+**A bug of the fix.** An independent check found that the present owner lost her events if a `destroy` was lost and a later one survived. One old end was then never repeated, and drew all later events before it. After the redo's last end of a name, its events now follow all old ends (`backdates::an_end_that_the_redo_never_repeats_takes_no_event_from_the_present_owner`).
+
+**Its limit.** Only the time at which a lost step began is known. So an addressed event and a `destroy` that were under way at once can change places, if either was lost. With eight clients that destroyed without pause, that met 15 of 616 events.
 
 **Test.** `a_recovery_gives_each_event_to_its_owner_whether_that_or_the_end_was_lost`.

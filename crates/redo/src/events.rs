@@ -100,6 +100,7 @@ pub fn corrections(cut: &Cut, logs: &[&HandlerLog]) -> Vec<Vec<RecordedEvent>> {
         if log.muted.iter().any(EncodedEvent::is_end) {
             let old = events_of(run, ends.cut, ends.published);
             old.for_each(|((_, place), event)| backdates.note_old(event, place));
+            log.muted.iter().filter(|it| it.is_end()).for_each(|it| backdates.expect_end(it));
         }
         assert_eq!(log.muted.iter().len(), log.muted_times.len(), "each event has a step");
         for (nth, (event, &time)) in log.muted.iter().zip(&log.muted_times).enumerate() {
