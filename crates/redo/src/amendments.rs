@@ -9,6 +9,7 @@
 //! - It comes from a client's record, and is refused funds. Its place is only an estimate, so it is tried after its neighbours.
 //!
 //! Before all that, a lost callee that has not failed again is given its first failure, since its caller has acted on that.
+//! And a waiter that has not given its record's result in its record's place is left to its deadline, as if it had no record.
 //!
 //! Each request has few tries, and none comes back once it is struck. So the passes end.
 
@@ -49,6 +50,8 @@ pub struct Amendments {
     sleepers: FxHashSet<RequestTag>,
     /// The steps whose lost callees are given their first failures, and do not run.
     failures: FxHashSet<u64>,
+    /// The requests whose recorded ends are passed over.
+    contradicted: FxHashSet<RequestTag>,
     /// For so many further passes, a request spends no try while an earlier one that is wrong may have spoiled it.
     patience: usize,
 }
@@ -72,6 +75,10 @@ impl Amendments {
 
     pub fn must_hear_failure(&self, step: u64) -> bool {
         self.failures.contains(&step)
+    }
+
+    pub fn is_contradicted(&self, request: RequestTag) -> bool {
+        self.contradicted.contains(&request)
     }
 
     pub fn refusals(&self) -> Vec<Debit> {
@@ -102,6 +109,14 @@ impl Amendments {
         }
         if !missing.is_empty() {
             next.failures.extend(missing);
+            return Some(next);
+        }
+
+        let ends = script.ends().filter(|it| pass.has_ended_by_record(it.request));
+        let ends =
+            ends.filter(|it| pass.outcome(it.id).is_some_and(|now| it.is_contradicted_by(now)));
+        next.contradicted.extend(ends.map(|it| it.request));
+        if next.contradicted.len() > self.contradicted.len() {
             return Some(next);
         }
 

@@ -1,9 +1,12 @@
 //! Puts lost requests back, from what their clients have kept.
 
 use bytes::Bytes;
-use crank_kernel::{Attempt, BatchIndex, Moment, Notice, Outcome, Redo, Request, RequestId};
+use crank_kernel::{
+    Attempt, BatchIndex, Moment, Notice, Outcome, Redo, Request, RequestId, RequestTag, Time,
+};
 use rustc_hash::{FxHashMap, FxHashSet};
 
+use crate::answers::is_recorded_as;
 use crate::cut::Cut;
 use crate::first_run::FirstRun;
 use crate::script::{Action, Decisions, Entry, Place, Retry};
@@ -21,19 +24,34 @@ pub struct ClientRecord {
     pub result: Bytes,
 }
 
-/// The first steps of those of a kernel's records that were admitted in lost batches.
+/// The end of a request that was open at its kernel's last batch, as a client's record has it.
+pub struct RecordedEnd {
+    pub id: RequestId,
+    pub request: RequestTag,
+    /// The name of its first step, if that is among the script's undecided ones.
+    pub undecided: Option<u64>,
+    result: Outcome,
+}
+
+/// The first steps of those of a kernel's records that were admitted in lost batches, and the ends of those that only ended there.
 ///
 /// Each stands at its first trace. One that has left none stands just before the first surviving batch that has heard from its own
 /// or a later one, and before all that its kernel has answered later.
 pub fn lost_requests(
-    records: &[ClientRecord],
+    (records, latest_time): (&[ClientRecord], Time),
     (cut, run): (&Cut, &FirstRun),
     (decisions, traces): (&Decisions, &[(Moment, Entry)]),
 ) -> Vec<(Moment, Entry)> {
     let (kernel, committed) = (run.id, cut.ends(run.id).certain);
     let is_late = |it: &&ClientRecord| it.id.kernel == kernel && it.id.batch > committed;
     let mut lost = Vec::from_iter(records.iter().filter(is_late));
-    if lost.is_empty() {
+    let mut open = FxHashSet::from_iter(run.open.iter().filter(|_| !records.is_empty()));
+    // The trace of a decision has a better place than a record.
+    let is_ended = |it: &&ClientRecord| {
+        it.batch > run.end() && open.remove(&it.id) && !decisions.contains_key(&it.request.tag())
+    };
+    let ended = Vec::from_iter(records.iter().filter(is_ended));
+    if lost.is_empty() && ended.is_empty() {
         return Vec::new();
     }
     // A deposed leader may have admitted the same requests.
@@ -42,7 +60,9 @@ pub fn lost_requests(
         run.after(committed).iter().flat_map(|it| &it.notices).filter_map(saved),
     );
     lost.retain(|it| known.insert(it.id.key));
-    lost.sort_by_key(|it| it.batch);
+    let ends = ended.into_iter().map(|it| (it, true));
+    let mut lost = Vec::from_iter(lost.into_iter().map(|it| (it, false)).chain(ends));
+    lost.sort_by_key(|it| it.0.batch);
 
     let mut heard = Vec::new();
     for ran in cut.all_beyond() {
@@ -61,13 +81,22 @@ pub fn lost_requests(
         }
     }
     let mut latest = Place { moment: Moment::LAST, time: cut.time() };
-    let mut steps = Vec::from_iter(lost.into_iter().rev().map(|record| {
+    let mut steps = Vec::from_iter(lost.into_iter().rev().map(|(record, is_end)| {
         while let Some((_, place)) = heard.pop_if(|it| it.0 >= record.batch) {
             latest = latest.min(place);
         }
+        if is_end {
+            let action = Action::End(Box::new(record.end()));
+            return (latest.moment, Entry { kernel, time: latest.time, action });
+        }
         let tag = record.request.tag();
-        let place = first_traces.get(&tag).copied().unwrap_or(latest);
+        let mut place = first_traces.get(&tag).copied().unwrap_or(latest);
         latest = latest.min(place);
+        // It may have come long after all that survives, and must not count as in time for a deadline that was before its key.
+        if place.moment == Moment::LAST {
+            let made_at = record.request.key().made_at().filter(|it| *it <= latest_time);
+            place.time = place.time.max(made_at.unwrap_or_default());
+        }
         let decision = decisions.get(&tag).filter(|it| it.0 == place);
         record.retry().at(place, decision.map(|it| it.1.values))
     }));
@@ -75,7 +104,18 @@ pub fn lost_requests(
     steps
 }
 
+impl RecordedEnd {
+    pub fn is_contradicted_by(&self, now: &Outcome) -> bool {
+        !is_recorded_as(now, &self.result)
+    }
+}
+
 impl ClientRecord {
+    fn end(&self) -> RecordedEnd {
+        let result = Outcome::Returned(self.result.clone());
+        RecordedEnd { id: self.id, request: self.request.tag(), undecided: None, result }
+    }
+
     fn retry(&self) -> Retry {
         let first = (Attempt { batch: self.id.batch, position: 0 }, self.id.key.start().into());
         let (request, admitted) = (self.request.clone(), self.id.batch);

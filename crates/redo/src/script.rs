@@ -24,7 +24,7 @@ use crate::by_key::ByKey;
 use crate::cut::Cut;
 use crate::finder::Finder;
 use crate::first_run::Ran;
-use crate::records::lost_requests;
+use crate::records::{RecordedEnd, lost_requests};
 use crate::waves::Unit;
 use crate::{Error, Survivors};
 
@@ -61,6 +61,8 @@ pub enum Action {
     Command(Box<Input>, Option<Repairs>),
     /// The kernel takes a release.
     Release(Box<Release>),
+    /// By now a request had ended in a lost batch.
+    End(Box<RecordedEnd>),
 }
 
 /// A step whose place is known.
@@ -128,8 +130,9 @@ impl Script {
         let traces = traces(cut);
         let decisions = decisions(cut);
         let mut placed = Vec::new();
+        let records = (survivors.records(), survivors.latest_time());
         for run in cut.runs() {
-            let added = lost_requests(survivors.records(), (cut, run), (&decisions, &traces));
+            let added = lost_requests(records, (cut, run), (&decisions, &traces));
             script.added.extend(added.iter().filter_map(|it| it.1.step()).map(|it| it.request));
             placed.extend(added);
         }
@@ -145,6 +148,13 @@ impl Script {
                 (Some(_), _) => placed.push(retry.at(place, None)),
                 (None, Some((place, it))) => placed.push(retry.at(*place, Some(it.values))),
                 (None, None) => undecided.push(retry.at(place, None).1),
+            }
+        }
+        let first_steps = undecided.iter().filter_map(Entry::step);
+        let first_steps = FxHashMap::from_iter(first_steps.map(|it| (it.request, it.turn.step)));
+        for (_, entry) in &mut placed {
+            if let Action::End(end) = &mut entry.action {
+                end.undecided = first_steps.get(&end.request).copied();
             }
         }
         let cancels = given.extract_if(.., |it| cancels::request_of(&it.1).is_some()).collect();
@@ -174,6 +184,13 @@ impl Script {
 
     pub fn requests(&self) -> impl ParallelIterator<Item = &Retry> {
         self.steps().filter_map(|it| it.retry.as_ref())
+    }
+
+    pub fn ends(&self) -> impl Iterator<Item = &RecordedEnd> {
+        self.entries.iter().filter_map(|it| match &it.action {
+            Action::End(end) => Some(&**end),
+            _ => None,
+        })
     }
 
     /// The place of a step among the entries.

@@ -30,6 +30,7 @@ use crate::amendments::Amendments;
 use crate::cut::Cut;
 use crate::footprints::Footprints;
 use crate::progress::Progress;
+use crate::records::RecordedEnd;
 use crate::script::{Action, Entry, Retry, Script, Scripted, Trace, revoked};
 use crate::{Changed, DroppedCommand, Error, Survivors};
 
@@ -167,7 +168,7 @@ impl<'a> Stage<'a> {
             let now = self.kernels.time;
             let until = self.next_lost_timer().into_iter().fold(Time(now.0 + WINDOW_MS), Ord::min);
             let fits = |it: &&Entry| match &it.action {
-                Action::Command(..) | Action::Release(_) => false,
+                Action::Command(..) | Action::Release(_) | Action::End(_) => false,
                 Action::Step(step) if step.is_from_clock => it.time <= now,
                 Action::Step(_) | Action::Trace(_) => it.time <= now || it.time < until,
             };
@@ -189,6 +190,7 @@ impl<'a> Stage<'a> {
     fn command(&mut self, &Entry { kernel, ref action, .. }: &Entry) -> Result<(), Error> {
         match action {
             Action::Release(release) => self.kernels.give_release(kernel, **release)?,
+            Action::End(end) => self.end_by_record(kernel, end),
             Action::Command(input, repairs) => {
                 if let Some(Command::Cancel { .. }) = input.command() {
                     self.kernels.heed_cancels();
@@ -213,6 +215,27 @@ impl<'a> Stage<'a> {
             Action::Step(_) | Action::Trace(_) => unreachable!("those run in windows"),
         }
         self.run_wave(&[])
+    }
+
+    /// Gives a request's waiting transactions their turns. Nobody knows when their funds came, so they are told the earliest time.
+    fn end_by_record(&mut self, kernel: KernelId, end: &RecordedEnd) {
+        if self.amendments.is_contradicted(end.request) {
+            return;
+        }
+        let cut = self.cut;
+        let open = self.waiting.take_open(end.request, |it| cut.may_have_lost(it));
+        let undecided = end.undecided.and_then(|it| self.script.place_of(it));
+        if !open.is_empty() || undecided.is_some() {
+            self.notes.ended_by_records.insert(end.request);
+        }
+        for due in open {
+            let earliest = cut.runs()[due.0.0 as usize].time;
+            self.let_go(vec![due], Some((earliest, None)));
+        }
+        if let Some(place) = undecided {
+            self.is_past[place] = true;
+            self.begin(kernel, self.step_at(place), false);
+        }
     }
 
     /// Runs the entries at some places. A transaction that fails its trial may have overtaken one that pays for it, where lost batches
@@ -268,9 +291,15 @@ impl<'a> Stage<'a> {
             let entry = &script.entries[place];
             let is_retrial = std::mem::replace(&mut self.is_past[place], true);
             match &entry.action {
+                // It has begun at its recorded end.
+                Action::Step(step)
+                    if place >= script.decided
+                        && self.notes.ended_by_records.contains(&step.request) => {}
                 Action::Step(step) => self.begin(entry.kernel, step, is_retrial),
                 Action::Trace(trace) => sought.push(Sought { entry, trace, has_led_on: false }),
-                Action::Command(..) | Action::Release(_) => unreachable!("those run alone"),
+                Action::Command(..) | Action::Release(_) | Action::End(_) => {
+                    unreachable!("those run alone")
+                }
             }
         }
         loop {
@@ -390,10 +419,15 @@ impl<'a> Stage<'a> {
         }
         let member = self.kernels.member(kernel);
         let cause = member.kernel.cause_of_step(held.head.name).map_err(|it| member.fault(it))?;
-        if let Some((handler, call)) = cause {
-            self.notes.handlers.push(handler);
-            let reply = call.and_then(|it| self.kernels.member(it.kernel).kernel.step_of_reply(it));
-            reply.into_iter().for_each(|reply| self.callees.add(held.head.name, reply));
+        let Some((handler, mut next)) = cause else { return Ok(()) };
+        self.notes.handlers.push(handler);
+        while let Some(call) = next.filter(|_| !self.callees.is_empty()) {
+            let caller = &self.kernels.member(call.kernel).kernel;
+            let reply = caller.step_of_reply(call);
+            let is_linked = reply.is_some_and(|it| self.callees.add(held.head.name, it));
+            next = caller
+                .call_above(call)
+                .filter(|_| !is_linked && self.cut.may_have_lost(call.kernel));
         }
         Ok(())
     }

@@ -70,6 +70,17 @@ impl Kernel {
         Some(name_of_resumption(self.state.tasks.get(&task)?, call, (false, true)))
     }
 
+    /// The call that such a task is itself to answer.
+    pub fn call_above(&self, CallOfTask { task, .. }: CallOfTask) -> Option<CallOfTask> {
+        self.call_of(self.state.tasks.get(&task)?.handle?)
+    }
+
+    fn call_of(&self, Handle { vat, waiter }: Handle) -> Option<CallOfTask> {
+        let Waiter::Task(task, call) = waiter else { return None };
+        let kernel = self.state.mail.slots.owner(vat);
+        Some(CallOfTask { kernel, task: InVat(task, vat), call: call.id })
+    }
+
     fn cause_of(
         &self,
         message: &Message,
@@ -86,12 +97,7 @@ impl Kernel {
             }
             _ => return Ok(None),
         };
-        let call = handle.and_then(|Handle { vat, waiter }| {
-            let Waiter::Task(task, call) = waiter else { return None };
-            let kernel = self.state.mail.slots.owner(vat);
-            Some(CallOfTask { kernel, task: InVat(task, vat), call: call.id })
-        });
-        Ok(Some((cause, call)))
+        Ok(Some((cause, handle.and_then(|it| self.call_of(it)))))
     }
 }
 

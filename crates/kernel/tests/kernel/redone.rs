@@ -332,6 +332,22 @@ fn a_lost_callee_does_not_succeed_beside_a_caller_that_fails_for_it() {
 }
 
 #[test]
+fn nor_does_the_callee_that_a_lost_callee_waits_for() {
+    let (mut cluster, [shop, far]) = puppets();
+    let depot = cluster.id_on(0, "puppet", "depot");
+    let sell = Call(depot.clone(), vec![Sleep(100), Add(1)]);
+    cluster.begin(&far, &[Join(vec![(shop, vec![sell])]), Add(7)]);
+    cluster.drain();
+    let survive = cluster.members[0].log.len();
+    cluster.tell(&depot, &[Add(i64::MAX)]);
+    cluster.pass_time(200);
+    cluster.drain();
+    let (after, report) = Logs::losing(&cluster, survive).recover();
+    assert_eq!([&depot, &far].map(|it| after.count(it)), [0, 7], "{report:?}");
+    assert!(report.changed.is_empty() && report.differing.is_empty(), "{report:?}");
+}
+
+#[test]
 fn a_request_stands_though_its_lost_callee_would_not_fail_again() {
     let (mut cluster, [near, far]) = puppets();
     let survive = cluster.members[0].log.len();

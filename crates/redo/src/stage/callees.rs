@@ -1,7 +1,7 @@
 //! The lost steps of callees whose failures have reached batches that survive.
 //!
 //! Such a callee has failed after its request's trace before that. From then on it has left nothing that a survivor knows of,
-//! so any of its steps may be given the failure.
+//! so any of its steps may be given the failure, and so may those of the lost callees that it waits for.
 
 use crank_abi::Failure;
 use crank_kernel::RequestTag;
@@ -39,11 +39,15 @@ impl<'a> Callees<'a> {
         Self { failures, replies: FxHashMap::default() }
     }
 
-    /// A lost step waits, whose handler is to send another as its reply.
-    pub fn add(&mut self, step: u64, reply: u64) {
-        if self.failures.contains_key(&reply) {
-            self.replies.insert(step, reply);
-        }
+    pub fn is_empty(&self) -> bool {
+        self.failures.is_empty()
+    }
+
+    /// A lost step waits, whose handler's answer leads to another step, perhaps through lost callers. Says whether that has had a failure.
+    pub fn add(&mut self, step: u64, reply: u64) -> bool {
+        let has_failed = self.failures.contains_key(&reply);
+        self.replies.extend(has_failed.then_some((step, reply)));
+        has_failed
     }
 
     /// For a step that is let go: the name of its reply and the failure that this first was, if no other trace must come first.

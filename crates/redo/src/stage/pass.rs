@@ -20,6 +20,8 @@ pub struct Notes {
     pub sleepers: FxHashSet<RequestTag>,
     /// The steps that first brought the failures of lost callees, as far as those have run again.
     pub failures_due: FxHashSet<u64>,
+    /// The requests whose waiting transactions have had their turns at their recorded ends.
+    pub ended_by_records: FxHashSet<RequestTag>,
     /// On the kernels that may have lost batches: those of the steps with no place in the script, and all that wait at the end.
     pub handlers: Vec<CausedTask>,
 }
@@ -56,6 +58,10 @@ impl Pass {
     /// Whether an escrow has refused a request anything.
     pub fn was_refused(&self, request: RequestTag) -> bool {
         self.results.iter().any(|it| it.refused_amounts.contains(&request))
+    }
+
+    pub fn has_ended_by_record(&self, request: RequestTag) -> bool {
+        self.notes.ended_by_records.contains(&request)
     }
 
     pub fn has_lost_debits(&self, request: RequestTag) -> bool {

@@ -126,6 +126,13 @@ impl Waiting {
         self.take_in_order(number)
     }
 
+    /// Takes a request's transactions that have been asleep on some kernels.
+    pub fn take_open(&mut self, request: RequestTag, on: impl Fn(KernelId) -> bool) -> Vec<Due> {
+        let is_open = |it: &u64| self.others[it].1.was_open && on(self.others[it].0);
+        let open = Vec::from_iter(self.of(request).filter(is_open));
+        open.into_iter().map(|it| self.take(it)).collect()
+    }
+
     /// Takes those that run as soon as they are sent, during a stretch of the script.
     pub fn take_free(
         &mut self,
