@@ -26,7 +26,7 @@ struct Case {
     has_record: bool,
     /// Whether it catches its refusal, and so has a result in any case.
     catches: bool,
-    /// Whether no batch survives from after the deadline.
+    /// Whether no batch survives from after its admission.
     is_quiet: bool,
     /// Whether it was admitted beyond the cut, since its kernel has heard from a third one's lost batch.
     is_beyond_cut: bool,
@@ -69,7 +69,7 @@ impl Case {
         let waiter = cluster.request(&name(root), ["run", "work"][way % 2], encode(&[op]));
         let ticket = cluster.submit(waiter.clone());
         cluster.drain();
-        let survive = cluster.members[0].log.len();
+        let lengths = Vec::from_iter(cluster.members.iter().map(|it| it.log.len()));
 
         cluster.pass_time(if self.is_in_time { 200 } else { 3000 });
         cluster.drain();
@@ -92,7 +92,10 @@ impl Case {
         let first = cluster.cash_of(&ada);
         assert_eq!(first, if self.is_in_time { 99 } else { 200 });
 
-        let mut logs = Logs::losing(&cluster, survive);
+        if self.is_quiet {
+            (1..3).for_each(|it| cluster.members[it].log.truncate(lengths[it]));
+        }
+        let mut logs = Logs::losing(&cluster, lengths[0]);
         logs.3 = records;
         if self.is_beyond_cut {
             logs.tail_mut(2).truncate(of_third);

@@ -2,7 +2,7 @@
 
 use crank_kernel::{Answer, Batch, Command, Key, Query};
 use crank_redo::Surviving;
-use deals_actors::Op::{Apply, ApplyUntil, CallUnlessNoted, Near};
+use deals_actors::Op::{self, Apply, ApplyUntil, CallUnlessNoted, Near};
 use probe_actors::Step::*;
 use serde_json::{Value, json};
 
@@ -385,7 +385,7 @@ fn late_funds_do_not_pay_a_change_whose_refusal_is_lost() {
     for (way, is_beyond_cut) in (0..4).flat_map(|way| [(way, false), (way, true)]) {
         let (mut cluster, [ada, bob, payer, third]) = firms(3, [0, 0, 1, 2]);
         let (due, of_third) = (cluster.time.0 + 1000, cluster.members[2].log.len());
-        cluster.deal(&third, &[deals_actors::Op::Send(bob.clone(), Vec::new())]);
+        cluster.deal(&third, &[Op::Send(bob.clone(), Vec::new())]);
         cluster.drain();
         let op = if way < 2 { ApplyUntil(-101, due) } else { transfer(&ada, &bob, 101, Some(due)) };
         let ticket = cluster.start(&name(&ada), ["run", "work"][way % 2], &[op]);
@@ -406,6 +406,26 @@ fn late_funds_do_not_pay_a_change_whose_refusal_is_lost() {
     assert_eq!(paid, []);
 }
 
+/// This is expected to fail. See `journal/bugs/redo-moves-an-incident.md`.
+#[test]
+#[should_panic(expected = "the incident is open again")]
+fn an_incident_stays_closed_though_its_task_now_runs_at_another_part() {
+    let (mut cluster, [firm, root, payee]) = firms(2, [0, 1, 1]);
+    let survive = cluster.members[0].log.len();
+    cluster.deal(&firm, &[Op::Split]);
+    cluster.drain();
+    let stalls = vec![call(&payee, &[note("paid")]), Op::Fail];
+    cluster.start(&name(&root), "work", &[Op::WorkNear(firm, stalls)]);
+    cluster.drain();
+    assert!(cluster.incidents(0).is_empty() && !cluster.incidents(1).is_empty());
+    for incident in cluster.incidents(1) {
+        assert_eq!(cluster.resolve(&incident, crank_kernel::Remedy::Discard), Fate::Done);
+    }
+    cluster.drain();
+    let (after, report) = Logs::losing(&cluster, survive).recover();
+    assert!(after.incidents(0).is_empty(), "the incident is open again: {report:?}");
+}
+
 #[test]
 fn a_callee_that_first_rolled_back_does_not_pay_now() {
     for homes in [[0, 1, 1, 1], [0, 1, 1, 2], [0, 1, 2, 1], [0, 1, 2, 0]] {
@@ -424,7 +444,7 @@ fn a_callee_that_first_rolled_back_does_not_pay_now() {
 fn a_step_may_debit_what_a_lost_step_of_its_request_credits() {
     let (mut cluster, [rebates, shop, buyer]) = firms(2, [0, 1, 1]);
     let survive = cluster.members[0].log.len();
-    let rebate = deals_actors::Op::Send(rebates, vec![call(&buyer, &[Apply(1)])]);
+    let rebate = Op::Send(rebates, vec![call(&buyer, &[Apply(1)])]);
     for cash in [10, 10, 10, 1000] {
         cluster.begin_deal(&shop, &[call(&buyer, &[Apply(-cash)]), rebate.clone()]);
         cluster.drain();

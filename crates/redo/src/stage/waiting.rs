@@ -126,9 +126,12 @@ impl Waiting {
         self.take_in_order(number)
     }
 
-    /// Takes a request's transactions that have been asleep on some kernels.
+    /// Takes a request's steps on some kernels that may be waits for funds: sleeping transactions, and calls such as a workflow's transfer.
     pub fn take_open(&mut self, request: RequestTag, on: impl Fn(KernelId) -> bool) -> Vec<Due> {
-        let is_open = |it: &u64| self.others[it].1.was_open && on(self.others[it].0);
+        let is_open = |it: &u64| {
+            let (kernel, Held { head, was_open }) = self.others[it];
+            on(kernel) && (was_open || head.kind == StepKind::Call)
+        };
         let open = Vec::from_iter(self.of(request).filter(is_open));
         open.into_iter().map(|it| self.take(it)).collect()
     }
