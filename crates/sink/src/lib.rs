@@ -25,7 +25,8 @@ use self::batch::BatchLimit;
 pub use self::error::Error;
 pub use self::kafka::Kafka;
 pub use self::postgres::Postgres;
-pub use self::source::{Feed, Origin, Source};
+use self::source::Origin;
+pub use self::source::{Feed, Source};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
@@ -33,7 +34,7 @@ const RETRY_PAUSE: Duration = Duration::from_secs(1);
 #[allow(async_fn_in_trait, reason = "it is used on one thread")]
 pub trait Destination {
     /// Connects anew, and says what it has saved. Fails if that is of another origin.
-    async fn resume(&mut self, origin: &Origin) -> Result<Saved, Error>;
+    async fn resume(&mut self, feed: &Feed<'_, impl Source>) -> Result<Saved, Error>;
 
     /// Saves a feed's origin and first cursor, after [`resume`](Self::resume) has found nothing.
     async fn begin(
@@ -153,7 +154,7 @@ impl<D: Destination> Sink<'_, D> {
 
     async fn resume(&mut self, feed: &Feed<'_, impl Source>) -> Result<Option<String>, Error> {
         loop {
-            match self.destination.resume(&feed.origin).await? {
+            match self.destination.resume(feed).await? {
                 Saved::Cursor(cursor) => return Ok(cursor),
                 Saved::Part(words) if self.has_resumed => {
                     return Err(Error::Passing(format!("the sink waits for a restore: {words}")));

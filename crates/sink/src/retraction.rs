@@ -59,6 +59,11 @@ impl<'a> Retraction<'a> {
     }
 }
 
+/// Whether it is a `retracted:*`.
+pub fn is_for_batches(event: &Event) -> bool {
+    matches!(Retraction::of(event), Some(Retraction::After { .. }))
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;

@@ -27,7 +27,7 @@ pub struct Feed<'a, S> {
 
 /// Whose events a destination holds. A cursor does not say, so this is saved beside it.
 #[derive(Clone, Default)]
-pub struct Origin {
+pub(crate) struct Origin {
     pub(crate) feed: String,
     /// The cluster's lineage, which outlasts recoveries and restores.
     pub(crate) cluster: String,

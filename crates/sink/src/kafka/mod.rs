@@ -2,25 +2,25 @@
 //!
 //! Each partition gets its events in the feed's order, apart from repeats, and a repeat has the key of its original.
 
-mod earlier;
+mod cursor;
+mod ends;
+mod history;
 mod library;
+#[cfg(test)]
+mod model;
 mod producer;
 mod spool;
 mod tail;
-mod topic_end;
+mod writer;
 
 use std::path::Path;
 
-use crank_client::Event;
 use tokio::task::block_in_place;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
 
-use self::earlier::{EarlierRecords, furthest};
 use self::library::Settings;
 use self::producer::Producer;
 use self::spool::{Header, Spool};
-use self::topic_end::{TopicEnd, stamp_of};
-use crate::retraction::Retraction;
+use self::writer::{Outputs, Writer};
 use crate::{Batch, Destination, Error, Feed, Origin, Saved, Source};
 
 /// An event's JSON can be several times the 1 MiB of its value. Batches stay below what a broker takes by default.
@@ -47,14 +47,34 @@ const REQUIRED: [(&str, &str); 7] = [
 pub struct Kafka {
     /// The user's, with the brokers.
     settings: Settings,
+    outputs: FolderAndTopic,
+    /// Whether it has read the topic's last records, and no delivery has failed since.
+    has_read_topic: bool,
+    header: Header,
+}
+
+struct FolderAndTopic {
+    spool: Spool,
     producer: Producer,
     /// Whether a delivery has failed, after which the library's producer may refuse all others.
     is_spent: bool,
-    /// Whether this process has compared the folder with the topic.
-    has_read_topic: bool,
-    end: TopicEnd,
-    spool: Spool,
-    header: Header,
+}
+
+impl Outputs for FolderAndTopic {
+    fn save(&mut self, header: &Header, events: &[u8]) -> Result<(), Error> {
+        block_in_place(|| self.spool.save(header, events))
+    }
+
+    fn send(&mut self, to: (u32, Option<&str>), key: &str, value: &[u8]) -> Result<(), Error> {
+        self.is_spent = true;
+        self.producer.send(to, key, value)
+    }
+
+    fn flush(&mut self) -> Result<(), Error> {
+        let flushed = block_in_place(|| self.producer.flush());
+        self.is_spent = flushed.is_err();
+        flushed
+    }
 }
 
 impl Kafka {
@@ -71,112 +91,60 @@ impl Kafka {
             Settings::default().and(&DEFAULTS)?.and(&parse_settings(&own)?)?.and(&brokers)?;
         let producer = Producer::new(&settings.and(&REQUIRED)?, topic)?;
         let header = Header { topic: topic.into(), ..Header::default() };
-        Ok(Self {
-            settings,
-            producer,
-            is_spent: false,
-            has_read_topic: false,
-            end: TopicEnd::default(),
-            spool: Spool::open(folder)?,
-            header,
-        })
+        let outputs = FolderAndTopic { spool: Spool::open(folder)?, producer, is_spent: false };
+        Ok(Self { settings, outputs, has_read_topic: false, header })
     }
 
-    fn deliver(&mut self, events: &[Event]) -> Result<(), Error> {
-        let (mut lines, mut ends) = (Vec::new(), Vec::with_capacity(events.len()));
-        for event in events {
-            serde_json::to_writer(&mut lines, event).expect("it is plain data");
-            ends.push(lines.len());
-            lines.push(b'\n');
-        }
-        if !events.is_empty() {
-            self.spool.save(&self.header, &lines)?;
-        }
-        self.is_spent = true;
-        let starts = [0].into_iter().chain(ends.iter().map(|end| end + 1));
-        for (event, (start, &end)) in events.iter().zip(starts.zip(&ends)) {
-            self.send(event, &lines[start..end])?;
-        }
-        self.producer.flush()?;
-        self.is_spent = false;
-        self.spool.save(&self.header, &[])
+    fn writer(&mut self) -> Writer<'_, FolderAndTopic> {
+        Writer { header: &mut self.header, outputs: &mut self.outputs }
     }
 
-    /// Says whether there were any. This precedes each batch, since a retraction is about all that comes before it in its partition.
-    async fn retract_earlier(&mut self, feed: &Feed<'_, impl Source>) -> Result<bool, Error> {
-        let due = self.header.earlier.take_retractions(feed).await?;
-        self.is_spent = true;
-        for (partition, event) in &due {
-            self.end.retract(&event.cursor);
-            let value = serde_json::to_vec(event).expect("it is plain data");
-            self.producer.send((*partition, None), &key_in(*partition, event), &value)?;
+    /// Asks how many partitions the topic has, through a new producer if need be.
+    fn connect(&mut self) -> Result<u32, Error> {
+        if self.outputs.is_spent {
+            self.outputs.producer =
+                Producer::new(&self.settings.and(&REQUIRED)?, &self.header.topic)?;
+            (self.outputs.is_spent, self.has_read_topic) = (false, false);
         }
-        block_in_place(|| self.producer.flush()).map(|()| !due.is_empty())
+        self.outputs.producer.partitions()
     }
 
-    fn send(&mut self, event: &Event, value: &[u8]) -> Result<(), Error> {
-        let (Event { cursor, actor_type, id, .. }, count) = (event, self.header.partitions);
-        let send = |partition, key: &str| {
-            self.producer.send((partition, self.header.earlier.ahead_in(partition)), key, value)
-        };
-        // Any partition may have the events that it takes back.
-        if let Some(Retraction::After { .. }) = Retraction::of(event) {
-            if self.end.is_beyond(cursor) {
-                return Ok(());
-            }
-            self.end.retract(cursor);
-            return (0..count).try_for_each(|it| send(it, &key_in(it, event)));
+    /// Fails unless a folder's header is for this feed, cluster and topic.
+    fn check(&self, saved: &Header, origin: &Origin, partitions: u32) -> Result<(), Error> {
+        if saved.topic != self.header.topic {
+            let into = |feed: &str, topic: &str| format!("{feed} into {topic}");
+            let given = into(&origin.feed, &self.header.topic);
+            return Err(Error::other_feed("its folder", &into(&saved.feed, &saved.topic), &given));
         }
-        self.end.pass(cursor);
-        let emitter = xxh3_64_with_seed(id.as_bytes(), xxh3_64(actor_type.as_bytes()));
-        send((emitter % u64::from(count)) as u32, cursor)
+        let forget = "delete the member `cluster` from the folder's file `cursor`";
+        origin.check("its folder", (&saved.feed, saved.cluster.as_deref()), forget)?;
+        if !(1..=partitions).contains(&saved.partitions) {
+            let words =
+                format!("the topic had {} partitions, so this is another", saved.partitions);
+            return Err(Error::Lasting(words));
+        }
+        Ok(())
     }
-}
 
-/// The key of a retraction that goes to every partition. It has no place in the feed, so that a repeat from any cursor is dropped.
-fn key_in(partition: u32, Event { cursor, kernel, batch, .. }: &Event) -> String {
-    format!("retracted/{}/{kernel}/{batch}/{partition}", stamp_of(cursor))
+    fn last_cursors(&self) -> Result<Vec<(u32, String)>, Error> {
+        let Header { topic, partitions, .. } = &self.header;
+        block_in_place(|| tail::last_cursors(&self.settings, topic, *partitions))
+    }
 }
 
 impl Destination for Kafka {
-    async fn resume(&mut self, origin: &Origin) -> Result<Saved, Error> {
-        block_in_place(|| {
-            if self.is_spent {
-                self.producer = Producer::new(&self.settings.and(&REQUIRED)?, &self.header.topic)?;
-                self.is_spent = false;
-            }
-            let partitions = self.producer.partitions()?;
-            let Some((saved, unconfirmed)) = self.spool.load()? else {
-                self.header.partitions = partitions;
-                return Ok(Saved::Nothing);
-            };
-            if saved.topic != self.header.topic {
-                let into = |feed: &str, topic: &str| format!("{feed} into {topic}");
-                let given = into(&origin.feed, &self.header.topic);
-                return Err(Error::other_feed(
-                    "its folder",
-                    &into(&saved.feed, &saved.topic),
-                    &given,
-                ));
-            }
-            let forget = "delete the member `cluster` from the folder's file `cursor`";
-            origin.check("its folder", (&saved.feed, saved.cluster.as_deref()), forget)?;
-            if !(1..=partitions).contains(&saved.partitions) {
-                let words =
-                    format!("the topic had {} partitions, so this is another", saved.partitions);
-                return Err(Error::Lasting(words));
-            }
-            self.header = saved;
-            if !self.has_read_topic {
-                let Header { topic, partitions, cursor, earlier, .. } = &mut self.header;
-                let last = tail::last_cursors(&self.settings, topic, *partitions)?;
-                self.end = TopicEnd(furthest(last.iter().map(|it| &it.1)).cloned());
-                earlier.add_beyond(last, cursor.as_deref());
-            }
-            self.deliver(&unconfirmed)?;
-            (self.header.cluster, self.has_read_topic) = (Some(origin.cluster.clone()), true);
-            Ok(Saved::Cursor(self.header.cursor.clone()))
-        })
+    async fn resume(&mut self, feed: &Feed<'_, impl Source>) -> Result<Saved, Error> {
+        let partitions = block_in_place(|| self.connect())?;
+        let Some((saved, unconfirmed)) = block_in_place(|| self.outputs.spool.load())? else {
+            self.header.partitions = partitions;
+            return Ok(Saved::Nothing);
+        };
+        self.check(&saved, &feed.origin, partitions)?;
+        self.header = saved;
+        let last = if self.has_read_topic { Vec::new() } else { self.last_cursors()? };
+        self.writer().resume(feed, last, unconfirmed).await?;
+        (self.header.cluster, self.has_read_topic) = (Some(feed.origin.cluster.clone()), true);
+        Ok(Saved::Cursor(self.header.cursor.clone()))
     }
 
     async fn begin(
@@ -184,34 +152,15 @@ impl Destination for Kafka {
         feed: &Feed<'_, impl Source>,
         cursor: Option<&str>,
     ) -> Result<(), Error> {
-        let Header { topic, partitions, .. } = &self.header;
-        let last = block_in_place(|| tail::last_cursors(&self.settings, topic, *partitions))?;
-        self.header.earlier = EarlierRecords(last);
-        self.retract_earlier(feed).await?;
-        let Origin { feed, cluster } = feed.origin.clone();
-        (self.header.feed, self.header.cluster) = (feed, Some(cluster));
+        let Origin { feed: name, cluster } = feed.origin.clone();
+        (self.header.feed, self.header.cluster) = (name, Some(cluster));
         self.header.cursor = cursor.map(str::to_owned);
-        block_in_place(|| self.deliver(&[]))
+        let last = self.last_cursors()?;
+        self.writer().begin(feed, last).await
     }
 
-    async fn write(
-        &mut self,
-        feed: &Feed<'_, impl Source>,
-        Batch { events, cursor, .. }: &Batch,
-    ) -> Result<(), Error> {
-        if self.retract_earlier(feed).await? {
-            // The batch may be from before that recovery, and would then follow its own retraction.
-            block_in_place(|| self.deliver(&[]))?;
-            return Err(Error::Passing("the cluster has been recovered".into()));
-        }
-        self.header.cursor = Some(cursor.clone());
-        block_in_place(|| self.deliver(events))?;
-        if self.header.earlier.is_empty() {
-            return Ok(());
-        }
-        // Until the whole batch was there, a partition's last record could be an early repeat.
-        self.header.earlier.pass(cursor);
-        block_in_place(|| self.deliver(&[]))
+    async fn write(&mut self, feed: &Feed<'_, impl Source>, batch: &Batch) -> Result<(), Error> {
+        self.writer().write(feed, &batch.events, &batch.cursor).await
     }
 }
 

@@ -10,7 +10,7 @@ use std::path::{Path, PathBuf};
 use crank_client::Event;
 use serde::{Deserialize, Serialize};
 
-use super::earlier::EarlierRecords;
+use super::ends::PartitionEnds;
 use crate::Error;
 
 /// One line with a [`Header`], and one for each event.
@@ -27,8 +27,8 @@ pub struct Header {
     /// As many as the topic had at first. With more, a repeat or a retraction would miss its event.
     pub partitions: u32,
     pub cursor: Option<String>,
-    #[serde(default, skip_serializing_if = "EarlierRecords::is_empty")]
-    pub earlier: EarlierRecords,
+    #[serde(default, skip_serializing_if = "PartitionEnds::is_empty")]
+    pub earlier: PartitionEnds,
 }
 
 const FILE: &str = "cursor";

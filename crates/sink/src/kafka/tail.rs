@@ -7,7 +7,7 @@ use std::ptr::{null, null_mut};
 
 use crank_client::Event;
 
-use super::earlier::furthest;
+use super::cursor::furthest;
 use super::library::{ANSWER_LIMIT_MS, Client, FORBIDDEN, FURTHEST, Role, Settings, TIMED_OUT};
 use crate::Error;
 

@@ -13,7 +13,7 @@ use tokio_postgres::{IsolationLevel, Transaction};
 
 use self::address::{Address, Connection};
 use self::tables::{Position, Tables};
-use crate::{Batch, Destination, Error, Feed, Origin, Saved, Source};
+use crate::{Batch, Destination, Error, Feed, Saved, Source};
 
 /// A server that takes longer over a batch is given up, since a cut connection may never say so.
 const WORK_LIMIT: Duration = Duration::from_secs(120);
@@ -42,7 +42,7 @@ impl Postgres {
 }
 
 impl Destination for Postgres {
-    async fn resume(&mut self, origin: &Origin) -> Result<Saved, Error> {
+    async fn resume(&mut self, feed: &Feed<'_, impl Source>) -> Result<Saved, Error> {
         self.session = None;
         within_limit(async {
             let mut connection = self.address.connect().await?;
@@ -51,7 +51,7 @@ impl Destination for Postgres {
                 return Ok(work.rollback().await.map(|()| lack)?);
             }
             self.tables.end_silent_writer(&work).await?;
-            let position = self.tables.position(&work, origin).await?;
+            let position = self.tables.position(&work, &feed.origin).await?;
             work.commit().await?;
             let position = match position {
                 Ok(position) => position,

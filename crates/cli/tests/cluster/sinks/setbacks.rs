@@ -5,7 +5,7 @@ use std::process::Command;
 
 use crank_client::{Client, Events};
 use crank_harness::Cluster;
-use crank_sink::{Batch, Destination, Error, Feed, Kafka, Origin, Saved, Source, Span};
+use crank_sink::{Batch, Destination, Error, Feed, Kafka, Saved, Source, Span};
 use rustix::process::Signal;
 use serde_json::json;
 
@@ -292,8 +292,8 @@ fn kafka_gets_a_recoverys_retractions_though_the_folder_is_lost() {
 struct OnlyBegins(Kafka);
 
 impl Destination for OnlyBegins {
-    async fn resume(&mut self, origin: &Origin) -> Result<Saved, Error> {
-        self.0.resume(origin).await
+    async fn resume(&mut self, feed: &Feed<'_, impl Source>) -> Result<Saved, Error> {
+        self.0.resume(feed).await
     }
 
     async fn begin(&mut self, feed: &Feed<'_, impl Source>, at: Option<&str>) -> Result<(), Error> {
