@@ -24,7 +24,7 @@ use crate::parts::ESCROW;
 use crate::state::State;
 use crate::tasks::format_6;
 use crate::tasks::task::{OpenCall, Phase, Purpose, Task, Wait, open_start};
-use crate::tasks::undo::{Status, Undo};
+use crate::tasks::undo::{Status, Undo, hand_over_overdue};
 use crate::tasks::unwinding::Unwinding;
 use crate::{ActorId, Attempt, DeliveryId, Fault, Incident, Invocation};
 
@@ -115,11 +115,15 @@ impl Crank<'_> {
         let handle = Handle { vat: self.vat, waiter: Waiter::Task(task.id, name) };
         // It is made in the name of the actor that wrote it, so a caller needs no right to its method.
         let envelope = undo.envelope()?;
+        let mut note = Vec::new();
         if envelope.method != ESCROW {
             task.undos.note_compensation();
+            // A task that was only told of an overdue call has no grace period to sleep through.
+            note = hand_over_overdue(task.undos.overdue(), self.state.head.time);
         }
         let mut start = Start::new(Caller::Actor(envelope.to), envelope, Manner::Call(handle));
         start.handover.has_changed_escrow = task.undos.has_changed_escrow();
+        start.handover.undos = &note;
         let (written_for, lineage) = (undo.written_for, undo.lineage);
         start.alias = (joined > 1).then(|| lineage.alias(joined));
         let origin = task.origin.undoing();

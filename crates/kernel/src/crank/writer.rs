@@ -28,7 +28,7 @@ use crate::parts::ESCROW;
 use crate::parts::rows::{is_escrows, outlives_its_actor};
 use crate::tasks::effects::Effects;
 use crate::tasks::task::{OpenCall, Purpose, Task, Wait, open_start};
-use crate::tasks::undo::hand_over_grace;
+use crate::tasks::undo::hand_over_overdue;
 use crate::{CRANK_FUEL, Fault, Fetch, NAME_BYTES_MAX, Time, VALUE_BYTES_MAX};
 
 /// How many of a branch's changes may wait for a home that is overloaded.
@@ -465,12 +465,9 @@ impl<'a> Writer<'a, '_> {
     /// What tells a message's receiver of an overdue call, since it may be the one to send a refund.
     #[inline(always)]
     fn note_of_overdue(&self) -> Vec<u8> {
-        let overdue = self.task.undos.overdue();
-        if overdue.is_open(self.crank.state.head.time) {
-            hand_over_grace(0, overdue)
-        } else {
-            Vec::new()
-        }
+        let run = &self.crank.work.scope.run;
+        let overdue = if run.is_atomic { run.overdue } else { self.task.undos.overdue() };
+        hand_over_overdue(overdue, self.crank.state.head.time)
     }
 
     fn has_changed_escrow(&self) -> bool {

@@ -30,7 +30,7 @@ use crate::tasks::crank_undos::CrankUndos;
 use crate::tasks::format_6;
 use crate::tasks::overdue::Overdue;
 use crate::tasks::task::{OpenCall, Purpose};
-use crate::{Fault, VALUE_BYTES_MAX, escrow};
+use crate::{Fault, Time, VALUE_BYTES_MAX, escrow};
 
 /// A flag in the byte that may follow the undos of a handover. Format 6 had other flags there, all of them smaller.
 const COMPENSATED: u8 = 16;
@@ -415,6 +415,12 @@ pub(crate) fn hand_over_grace(grace_ms: u16, overdue: Overdue) -> Vec<u8> {
     append(&mut buffer, &Vec::<Undo>::new());
     append_flags(&mut buffer, false, grace_ms, overdue);
     buffer
+}
+
+/// Those of a message that tells of an overdue call, for as long as that matters.
+#[inline(always)]
+pub(crate) fn hand_over_overdue(overdue: Overdue, now: Time) -> Vec<u8> {
+    if overdue.is_open(now) { hand_over_grace(0, overdue) } else { Vec::new() }
 }
 
 fn append_flags(buffer: &mut Vec<u8>, is_compensated: bool, grace_ms: u16, overdue: Overdue) {

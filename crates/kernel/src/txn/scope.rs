@@ -8,6 +8,7 @@ use crate::actors::ActorName;
 use crate::messages::message::Message;
 use crate::messages::txn::{Setback, Thread, TimeReaders};
 use crate::tasks::lives::CrankLife;
+use crate::tasks::overdue::Overdue;
 use crate::tasks::undo::Undos;
 use crate::txn::crowds::Crowd;
 use crate::txn::holds::Sums;
@@ -44,6 +45,8 @@ pub(crate) struct RunState {
     pub committed_as_leg: Option<bool>,
     /// As a part commits: when its root has decided so.
     pub decided: Option<Time>,
+    /// What the root's task knows of calls that have timed out. Its callees pass that on too.
+    pub overdue: Overdue,
     /// Whether the first handler has dropped its changes, and has answered all the same.
     pub has_rolled_back: bool,
     /// Whether a [candidate](crate::Candidate) plays its own actors, and all is taken back afterwards.
@@ -234,6 +237,7 @@ impl RunState {
             interrupt,
             committed_as_leg,
             decided,
+            overdue,
             has_rolled_back,
             is_rehearsal,
             has_tried_candidate,
@@ -270,7 +274,7 @@ impl RunState {
         (*has_tried_candidate, *is_leaf, *is_tentative, *committed_as_leg) = Default::default();
         (*cursor, *new_locks, *asks, *busiest, *timer, *decided) = Default::default();
         (*ends_at_workflow, *refuses_at_once, *spent) = (false, false, 0);
-        (*interrupt, *timers) = (None, 0);
+        (*interrupt, *timers, *overdue) = (None, 0, Overdue::default());
         *awaited = None;
         *passed_lock = None;
         *frame = Frame::default();

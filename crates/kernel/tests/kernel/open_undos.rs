@@ -2,6 +2,8 @@
 //!
 //! After a timeout, the kernel has a request's undos wait, and its next calls to the same server.
 
+use std::sync::LazyLock;
+
 use crank_abi::{Failure, FailureKind, HttpAnswer};
 use crank_kernel::{Answer, Fetch, Fetched, Input, Query};
 use probe_actors::Step;
@@ -10,6 +12,7 @@ use crate::cluster::{Cluster, encode};
 use crate::fetches::{answer, open};
 use crate::network::Weather::Calm;
 use crate::puppets::stage;
+use crate::typescript::build_project;
 
 const CHARGE: &str = "http://shop/charge";
 const REFUND: &str = "http://shop/refund";
@@ -69,6 +72,10 @@ fn post(url: &str) -> Step {
 fn delay_of_refund(script: impl FnOnce(String, String) -> Vec<Step>) -> Option<u16> {
     let (mut cluster, [near, far, _]) = stage(Calm, 1);
     cluster.begin(&far, &script(near, far.clone()));
+    delay_after_timeout(cluster)
+}
+
+fn delay_after_timeout(mut cluster: Cluster) -> Option<u16> {
     cluster.drain();
     let charge = asked(&cluster, 0, CHARGE).unwrap();
     time_out(&mut cluster, &charge);
@@ -94,6 +101,36 @@ fn a_refund_from_a_catch_waits_on_any_kernel_and_under_any_leader() {
         delay_of_refund(|near, _| vec![Step::Call(near, vec![post(CHARGE)]), post(REFUND)]),
     ];
     assert!(delays.iter().all(|it| it.is_some_and(|it| it > 4000)), "{delays:?}");
+}
+
+#[test]
+fn a_refund_waits_if_it_is_the_undo_of_a_callee_that_fails() {
+    let callee = vec![Step::Undoable(1, vec![post(REFUND)]), Step::Sleep(1), Step::Refuse];
+    let delay = delay_of_refund(|near, far| {
+        vec![Step::Call(near, vec![post(CHARGE), Step::Join(vec![(far, callee)])])]
+    });
+    assert!(delay.unwrap() > 4000, "the refund goes at once");
+}
+
+/// A till on the first kernel charges, and its transaction's callee on the given kernel sends for the refund.
+fn refund_from_a_transactions_callee_waits(kernel: usize) {
+    static TILLS: LazyLock<Vec<u8>> = LazyLock::new(|| build_project("refunds"));
+    let mut cluster = Cluster::new(2, &[], Calm, 1);
+    cluster.deploy(&TILLS).unwrap();
+    let (till, clerk) = (cluster.id_on(0, "till", "t"), cluster.id_on(kernel, "till", "c"));
+    cluster.start(&format!("till/{till}"), "order", &clerk);
+    assert!(delay_after_timeout(cluster).unwrap() > 4000, "the refund goes at once");
+}
+
+#[test]
+fn a_refund_waits_if_a_transactions_callee_sends_for_it() {
+    refund_from_a_transactions_callee_waits(0);
+}
+
+#[test]
+#[should_panic(expected = "the refund goes at once")]
+fn a_refund_waits_if_a_transactions_part_on_another_kernel_sends_for_it() {
+    refund_from_a_transactions_callee_waits(1);
 }
 
 #[test]

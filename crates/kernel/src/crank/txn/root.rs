@@ -82,6 +82,7 @@ impl Crank<'_> {
         let placing = self.placing_of_request(task.origin);
         let scope = &mut self.work.scope;
         (scope.run.is_used, scope.run.is_atomic, scope.run.frame.role) = (true, true, role);
+        scope.run.overdue = task.undos.overdue();
         let terms = &mut scope.record.terms;
         (terms.origin, terms.fuel_factor) = (task.origin, fuel_factor.clamp(1, FUEL_FACTOR_MAX));
         terms.keeps_undos = matches!(task.handle, Some(Handle { waiter: Waiter::Task(..), .. }));
