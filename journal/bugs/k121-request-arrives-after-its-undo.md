@@ -17,9 +17,13 @@ Only the node that had the late call held such a refund back. So it went first a
 Now the task keeps a note of the server and of when the period ends (`tasks/overdue.rs`), and passes it on with its calls, messages, timers, forwards and reply. A call to that server from a task with the note is saved with a delay, which every leader keeps to.
 A failure carries no note, so a callee that fails tells its caller only after the period. The note has a time, since a length that went to and fro would never run out.
 
+An independent check of that fix found two shapes that lost the note, with no fault. A transaction's callee has a blank task, so its messages now take the root's note from the run.
+And a task that was only told of the call has no period to sleep through, so its undos now carry the note.
+
 - **The tests** are in `open_undos.rs`, and `a_refund_from_a_catch_does_not_overtake_its_charge_after_a_restart` has real nodes.
 - **The cost.** A caller hears of a callee's stall after a timeout 5 to 30 s later. After timeouts at two servers, calls to any server wait. A task has eight more bytes.
 - **What is left.** The period is shorter by as much as the refunding kernel's clock is ahead. A refund that does not follow from the timeout by messages, or that a transaction's part on another kernel sends for, is still held back only by the node that had the late call.
+  For the part, the note would have to travel in a transaction's calls. `a_refund_waits_if_a_transactions_part_on_another_kernel_sends_for_it` is expected to fail.
 
 ## Why no fix reaches the rest
 

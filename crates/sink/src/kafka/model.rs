@@ -311,6 +311,5 @@ fn run(seed: u64) {
 
 #[test]
 fn a_consumer_ends_with_the_events_that_stand_whatever_befalls_the_sink() {
-    let seeds = std::env::var("SEEDS").map_or(3000, |it| it.parse().unwrap());
-    (0..seeds).for_each(run);
+    (0..3000).for_each(run);
 }
