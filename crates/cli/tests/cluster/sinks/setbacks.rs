@@ -400,7 +400,13 @@ fn a_repeated_history_takes_nothing_back_from_kafka() {
         let before = brokers.partitions().0;
         fs::write(file(&cluster), old.to_string()).unwrap();
         catch_up(to_kafka(&cluster, &brokers));
-        assert_eq!(brokers.partitions().0, before);
+        // A partition with nothing from after the recovery may get the retraction, which takes nothing from it.
+        let is_later = |it: &serde_json::Value| it["cursor"].as_str().unwrap().contains('.');
+        assert!(before.iter().flatten().any(is_later));
+        for (now, before) in brokers.partitions().0.iter().zip(&before) {
+            assert_eq!(booked(now), booked(before));
+            assert!(now == before || !before.iter().any(is_later), "{now:?}");
+        }
         fs::remove_file(file(&cluster)).unwrap();
     }
 }
