@@ -313,3 +313,29 @@ fn run(seed: u64) {
 fn a_consumer_ends_with_the_events_that_stand_whatever_befalls_the_sink() {
     (0..3000).for_each(run);
 }
+
+/// Few series come to this: the client reconnects within a batch, and the sink is killed when Kafka has only its first event.
+#[test]
+fn lost_events_of_a_saved_batch_do_not_follow_their_retraction() {
+    let dice = &Dice { seed: 0, throws: Cell::new(0) };
+    let mut cluster = Cluster { time: 1, ..Cluster::default() };
+    (0..2).for_each(|_| cluster.emit(0));
+    let mut batch = std::mem::take(&mut cluster.events);
+    cluster.eras.push(Era { stamp: 0, end: 1, cuts: Default::default() });
+    (cluster.stamp, cluster.batches) = (7, Default::default());
+    cluster.emit(0);
+    batch.extend(cluster.read(Some(&batch[1].cursor)));
+    let feed = Feed { cluster: RefCell::new(cluster), dice, has_faults: Cell::new(false) };
+    let mut header = Header { partitions: PARTITIONS as u32, ..Header::default() };
+    let mut storage = Storage { steps_left: 2, ..Storage::default() };
+    let mut writer = Writer { header: &mut header, outputs: &mut storage };
+    writer.write(&feed, &batch, &batch.last().unwrap().cursor).now_or_never().unwrap().unwrap_err();
+    for queued in &mut storage.queued {
+        queued.truncate(1);
+    }
+    storage.topic = std::mem::take(&mut storage.queued);
+    let mut sink =
+        Sink { feed, storage, header, after: None, has_read_topic: false, connection: None };
+    sink.catch_up();
+    assert_eq!(by_emitter(sink.storage.consumed()), ["1-0-1-0.7"]);
+}
