@@ -5,7 +5,7 @@ use std::process::Command;
 
 use crank_client::{Client, Events};
 use crank_harness::Cluster;
-use crank_sink::{Batch, Destination, Error, Feed, Kafka, Origin, Saved, Source, Span};
+use crank_sink::{Batch, Destination, Error, Feed, Kafka, Saved, Source, Span};
 use rustix::process::Signal;
 use serde_json::json;
 
@@ -292,8 +292,8 @@ fn kafka_gets_a_recoverys_retractions_though_the_folder_is_lost() {
 struct OnlyBegins(Kafka);
 
 impl Destination for OnlyBegins {
-    async fn resume(&mut self, origin: &Origin) -> Result<Saved, Error> {
-        self.0.resume(origin).await
+    async fn resume(&mut self, feed: &Feed<'_, impl Source>) -> Result<Saved, Error> {
+        self.0.resume(feed).await
     }
 
     async fn begin(&mut self, feed: &Feed<'_, impl Source>, at: Option<&str>) -> Result<(), Error> {
@@ -400,7 +400,13 @@ fn a_repeated_history_takes_nothing_back_from_kafka() {
         let before = brokers.partitions().0;
         fs::write(file(&cluster), old.to_string()).unwrap();
         catch_up(to_kafka(&cluster, &brokers));
-        assert_eq!(brokers.partitions().0, before);
+        // A partition with nothing from after the recovery may get the retraction, which takes nothing from it.
+        let is_later = |it: &serde_json::Value| it["cursor"].as_str().unwrap().contains('.');
+        assert!(before.iter().flatten().any(is_later));
+        for (now, before) in brokers.partitions().0.iter().zip(&before) {
+            assert_eq!(booked(now), booked(before));
+            assert!(now == before || !before.iter().any(is_later), "{now:?}");
+        }
         fs::remove_file(file(&cluster)).unwrap();
     }
 }
