@@ -122,8 +122,11 @@ impl Store {
                 coverage.clear();
             }
             let is_new = |excerpt: &Excerpt| coverage.holding(excerpt.until().batch).is_none();
+            // A recovery rewinds to a checkpoint, and can only drop whole runs.
             let runs = excerpts.chunk_by(|one, next| {
-                is_new(one) == is_new(next) && one.until().era == next.until().era
+                is_new(one) == is_new(next)
+                    && one.until().era == next.until().era
+                    && !one.is_checkpoint()
             });
             for run in runs.filter(|run| is_new(&run[0])).collect::<Vec<_>>() {
                 snapshot.add(Run::pack(run)?, batch)?;

@@ -115,6 +115,26 @@ fn an_index_that_is_rewound_keeps_all_before_and_goes_on_in_another_past() {
 }
 
 #[test]
+fn a_rewind_to_a_checkpoint_leaves_no_gap_however_late_the_write_came() {
+    let (folder, mut history) = (TempDir::new().unwrap(), History::new(0));
+    history.run(5, 100);
+    history.run(5, 5);
+    let checkpoint = history.excerpts.iter().rposition(|it| it.is_checkpoint()).unwrap();
+    history.run(3, 100);
+    let index = index_in(&folder, 1);
+    history.excerpts.iter().for_each(|it| _ = index.add(KERNEL, it.clone()));
+    index.write().unwrap();
+    drop(index);
+    let end = history.excerpts[checkpoint].until().batch;
+    Index::rewind(&folder.path().join("index"), &[end]).unwrap();
+
+    let index = index_in(&folder, 1);
+    feed(&index, KERNEL, &history.excerpts[checkpoint + 1..]);
+    assert_eq!(index.gaps(KERNEL).unwrap(), []);
+    assert_whole(&index, &history);
+}
+
+#[test]
 fn an_event_waits_until_every_kernel_has_passed_it() {
     let folder = TempDir::new().unwrap();
     let (index, [mut quiet, mut busy]) = (index_in(&folder, 2), [0, 1].map(History::new));
