@@ -28,7 +28,7 @@ A place of format 7 has no deadline. While one is the oldest, each millisecond i
 ## What the home cannot show
 
 A second check found that the rule failed unsafely: where the home had no history, it took that for "nothing came" ([the bug](bugs/late-funds-without-a-history.md)).
-Now a line keeps the time of its latest credit, and its own beginning counts as one. Its history *reaches* a deadline if it heard of that in time, or if no credit has come since.
+Now a line keeps the time of its latest credit, and its own beginning counts as one unless the account has dated them all. Its history *reaches* a deadline if it heard of that in time, or if no credit has come since.
 If it does not, and the funds are there now, an `apply` or a `hold` fails with "the escrow cannot tell whether the funds were there". That ends a handler in Rust, and is thrown in TypeScript. It is no refusal, since existing modules know only `Short` and `Overflow`.
 
 So that this is rare, a waiter has a place at every asset that it needs, which claims nothing where it lacks nothing. One that is about to wait for a recall takes its places first, and claims what the home lacks.
@@ -52,13 +52,19 @@ A place whose change the home has never let through has ended at its deadline, w
 - While a change waits, the rights to all assets that it needs stay at the home, and not only to those that it lacks.
 - If many places share a deadline and only some are paid, a last try may read the departures of all older ones.
 - A change can fail as late though its funds came in time. That takes a place which was taken after the deadline, or has another deadline and a credit since this one; or no place, and a credit since or a try that is over a second late; or a credit at a branch after the deadline. Of 360 random transactions with several waits, two funded ones failed so: a change was first reached after its deadline, and a credit had come since.
+- That holds however small the credit and however large the funds. So at a firm that gets credits, it is the rule for a change that is first reached after its deadline. To bound the credits would take a sum in every account's row, on the path of every trade. The error moves no money, and the bug before it did.
+- A transfer that waits for a recall keeps its claim until its deadline, even if it then ends as `Late`. A younger change with the same or an earlier deadline can be refused for that claim, so both fail though the firm could pay either. When the claim ends the home cannot yet tell a late transfer from a short one, which does count. Without the claim, younger changes took the funds of older ones.
+- A wait that has read the time, and is still open at its deadline, makes [a second check](bugs/next-bill-inherits-a-deadline.md).
+
+The small credit and the late transfer each have a test at the end of `cut_offs.rs` that is expected to fail.
 
 ## Limits
 
 A change that is first asked for after its deadline, in a transaction that began after that too, has one try on the present funds. That is meant.
 
 Late funds can still pay an `apply` or a `hold` if a branch takes them after the deadline, while the order to merge is on its way. The pages of a merge have no dates.
-A deadline of `now + X` begins anew if each attempt names another payer or asset, since that is [another wait](bugs/deadline-never-comes-for-a-new-id.md). Both have a test at the end of `cut_offs.rs` that is expected to fail.
+A deadline of `now + X` begins anew if each attempt names another payer or asset, or a new id together with another amount or period, since that is [another wait](bugs/deadline-never-comes-for-a-new-id.md). Both have a test at the end of `cut_offs.rs` that is expected to fail.
+So does the reverse: if a transaction skips a bill that is overdue, the next one gets that deadline when the same actor asks for it between the same parties. It looks like a deadline at the end of the day, which must not move.
 
 An `apply` or a `hold` that the home has let through, and whose transaction then fails, keeps its claim until that failure. This has no test.
 A transfer that had its funds is `Late` if another wait of its transaction outlasts its deadline, and names its first party.

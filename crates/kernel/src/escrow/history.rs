@@ -17,7 +17,7 @@ pub(crate) enum Table {
     Totals,
     /// By period and place: what it needed.
     Departures,
-    /// The time of the latest credit, or that at which the line began. Then that of the latest whose amount is unknown.
+    /// A time after which no credit has come. Then that of the latest credit whose amount is unknown.
     LastCredit,
     /// By place whose change has been let through: until when that may commit, if that is after its deadline.
     Granted,
@@ -87,9 +87,14 @@ impl<'a, S: Store> History<'a, S> {
         }
     }
 
-    /// Follows the beginning or the end of the line. Any credit may have come just before it began.
+    /// Follows the beginning or the end of the line. Any credit may have come just before it began, unless the account has dated
+    /// them all. Those of format 7 and those that a merge brings have no date.
     pub fn note_line(&mut self, exists: bool) {
-        let row = exists.then(|| self.store.now_ms().into());
+        let row = exists.then(|| {
+            let has_split = self.store.status().is_some_and(|it| it.has_split());
+            let credited_ms = self.store.account(self.asset).credited_ms();
+            if has_split || credited_ms == 0 { self.store.now_ms() } else { credited_ms }.into()
+        });
         self.store.set_history(self.asset, Table::LastCredit, Key::default(), row);
         if !exists && self.get(Table::LastCredit, UNKNOWN_CREDIT) != 0 {
             self.store.set_history(self.asset, Table::LastCredit, UNKNOWN_CREDIT, None);

@@ -137,9 +137,18 @@ impl Deadline {
         Self { wait, at, party, lacks: None, last_try_ends: None }
     }
 
+    pub fn wait_of(name: u32, shape: Option<u32>) -> u64 {
+        u64::from(shape.unwrap_or(0)) << u32::BITS | u64::from(name)
+    }
+
     /// What its wait is known by, whatever the amounts are.
     pub fn name(&self) -> u32 {
         self.wait as u32
+    }
+
+    /// Who is to pay what, and within how long. It has one only while it [may move with the time](crate::txn::extensions).
+    pub fn shape(&self) -> Option<u32> {
+        Some((self.wait >> u32::BITS) as u32).filter(|it| *it != 0)
     }
 
     /// When to stop waiting. An attempt may still commit at the deadline itself, but funds must have come before it.

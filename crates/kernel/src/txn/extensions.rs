@@ -4,6 +4,10 @@
 //! `now + X` or the end of the day, which would never come. So its first deadline stands. But when that has come, the root makes
 //! one *check*: an attempt on the present state, with the time and the random values of the first. It ends at that wait, and never
 //! commits. If it asks for a later deadline, only the state can have moved it, and that one stands instead.
+//!
+//! A wait for `now + X` may have another asker or payee in each attempt, and is then known by its [shape](Deadline::shape). But the
+//! next of some evenly spaced bills has that shape too. So a second check runs a millisecond before the first attempt's time, and the
+//! wait keeps its shape only if that asks for an earlier deadline.
 
 use serde::{Deserialize, Serialize};
 
@@ -16,18 +20,20 @@ pub(crate) struct Extensions {
     /// The time and the seed of its latest attempt that has run here.
     latest: (Time, u64),
     /// The waits whose deadlines may yet be extended, by name, each with those values of the attempt that first asked for it.
+    /// One that awaits its second check is here by its shape.
     unchecked: Vec<(u32, (Time, u64))>,
 }
 
 impl Extensions {
     /// Makes a new attempt a check, if a deadline has come that has had none. Gives the values for an attempt that is one.
     pub fn begin_attempt(&self, lessons: &mut Lessons, now: Time) -> Option<(Time, u64)> {
-        let of = |name| self.unchecked.iter().find(|it| it.0 == name).map(|it| it.1);
-        if let Some(name) = lessons.checked_wait() {
-            return of(name);
+        let find = |key| self.unchecked.iter().find(|it| it.0 == key).map(|it| it.1);
+        let of = |wait: &Deadline| find(wait.name()).or_else(|| find(wait.shape()?));
+        if lessons.checked_wait().is_some() {
+            return of(lessons.deadlines.last()?);
         }
         let mut due = lessons.deadlines.iter().filter(|it| it.at <= now);
-        let (deadline, values) = due.find_map(|it| Some((it, of(it.name())?)))?;
+        let (deadline, values) = due.find_map(|it| Some((it, of(it)?)))?;
         lessons.deadlines.push(Deadline { at: Lessons::CHECKED, ..deadline.clone() });
         Some(values)
     }
@@ -61,9 +67,20 @@ impl Extensions {
             other => return other,
         };
         let mut own = Vec::from_iter(lessons.deadlines.iter_mut().filter(|it| it.name() == name));
-        match asked.filter(|asked| own.iter().all(|it| it.at < *asked)) {
-            Some(asked) => own.iter_mut().for_each(|it| (it.at, it.last_try_ends) = (asked, None)),
-            None => self.unchecked.retain(|it| it.0 != name),
+        let shape = own.iter().find_map(|it| it.shape());
+        let first = self.unchecked.iter_mut().find(|it| it.0 == name);
+        match (first, asked, shape) {
+            (Some(_), Some(asked), _) if own.iter().all(|it| it.at < asked) => {
+                own.iter_mut().for_each(|it| (it.at, it.last_try_ends) = (asked, None))
+            }
+            (Some((key, (time, _))), Some(_), Some(shape)) => {
+                (*key, *time) = (shape, Time(time.0.saturating_sub(1)))
+            }
+            _ => {
+                self.unchecked.retain(|it| it.0 != name && Some(it.0) != shape);
+                let stays = own.iter_mut().filter(|it| asked.is_none_or(|asked| it.at <= asked));
+                stays.for_each(|it| it.wait = Deadline::wait_of(name, None));
+            }
         }
         Setback::Checked(asked)
     }

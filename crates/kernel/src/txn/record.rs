@@ -454,7 +454,9 @@ impl Root {
         deadline: Box<Deadline>,
     ) -> Option<Box<Deadline>> {
         match &self.parties {
-            Some((wait, parties)) if *wait == deadline.wait && deadline.last_try_ends.is_some() => {
+            Some((wait, parties))
+                if *wait as u32 == deadline.name() && deadline.last_try_ends.is_some() =>
+            {
                 let party = parties.iter().find(|it| it.0 == silent)?.1.clone();
                 Some(Box::new(Deadline { party, ..*deadline }))
             }

@@ -632,7 +632,96 @@ fn a_deadline_comes_though_each_attempt_has_another_asker_and_payee() {
     order_is_refused(true);
 }
 
+/// Has a transaction collect those of four equal bills that are not overdue. The funds come once three are.
+fn last_bill_is_paid(homes: [usize; 3], are_payees_alike: bool) {
+    // With one of these gaps, two bills are each asked for equally long before they are due.
+    for gap_ms in 98..103 {
+        let (mut cluster, [deal, ada, bob, cy, dee, eve]) =
+            firms(2, [homes[0], homes[1], homes[2], homes[2], homes[2], homes[2]]);
+        let start = cluster.time.0;
+        let bills = [(1, &bob), (2, &cy), (3, &dee), (4, &eve)].map(|(nth, payee)| {
+            let (due, payee) = (start + nth * gap_ms, if are_payees_alike { &bob } else { payee });
+            Before(due, vec![transfer(&ada, payee, 150, Some(due))])
+        });
+        let waiter = cluster.begin_deal(&deal, &bills);
+        while cluster.time.0 < start + 3 * gap_ms + 30 {
+            cluster.run_for(1);
+        }
+        assert!(cluster.fate(waiter).is_open(), "a bill is refused before it is due");
+        cluster.deal(&ada, &[Apply(50)]);
+        assert_ends(&mut cluster, waiter, MADE);
+    }
+}
+
+#[test]
+fn the_next_bill_does_not_get_the_deadline_of_one_that_is_overdue() {
+    last_bill_is_paid([0, 0, 0], false);
+    last_bill_is_paid([0, 1, 1], false);
+}
+
+/// Has a funded change come between a wait with its deadline and a later one for its asset.
+fn change_between_waits_is_paid(is_split: bool) {
+    for homes in [[0, 0], [0, 1]] {
+        let (mut cluster, [deal, ada]) = firms(2, homes);
+        is_split.then(|| cluster.deal(&ada, &[Split]));
+        cluster.drain();
+        let due = cluster.time.0 + 100;
+        let script =
+            [change(&[("bonds", -10)], due), ApplyUntil(-10, due), ApplyUntil(-500, due + 100)];
+        let waiter = wait_in(&mut cluster, &deal, "run", call(&ada, &script));
+        cluster.run_for(300);
+        let fate = format!("{:?}", cluster.wait(waiter));
+        assert!(!fate.contains(LATE), "a funded change has failed");
+        assert_eq!(cluster.wait(waiter).result::<Report>().lines[1], MADE);
+    }
+}
+
+#[test]
+fn a_place_that_is_taken_after_a_deadline_does_not_hide_that_nothing_has_come_since() {
+    change_between_waits_is_paid(false);
+}
+
 // What follows is open. See `journal/cut-offs.md`.
+
+#[test]
+#[should_panic(expected = "a funded change has failed")]
+fn nor_does_it_hide_that_at_a_split_firm() {
+    change_between_waits_is_paid(true);
+}
+
+#[test]
+#[should_panic(expected = "a bill is refused before it is due")]
+fn the_next_bill_has_its_own_deadline_though_its_asker_and_parties_are_the_same() {
+    last_bill_is_paid([0, 0, 0], true);
+}
+
+#[test]
+#[should_panic(expected = "a funded change has failed")]
+fn a_change_that_is_first_reached_after_its_deadline_is_paid_though_a_little_has_come_since() {
+    let (mut cluster, [ada]) = firms(1, [0]);
+    let due = cluster.time.0 + 300;
+    let script = [change(&[("bonds", -10)], due + 60_000), ApplyUntil(-10, due)];
+    let waiter = cluster.begin_deal(&ada, &script);
+    cluster.run_for(10);
+    pass(&mut cluster, due, 100);
+    cluster.deal(&ada, &[Apply(1)]);
+    cluster.deal(&ada, &[change(&[("bonds", 10)], 0)]);
+    cluster.wait(waiter);
+    assert_eq!(cluster.cash_of(&ada), 91, "a funded change has failed");
+}
+
+#[test]
+#[should_panic(expected = "both are refused")]
+fn a_change_is_paid_behind_a_transfer_that_was_covered_and_is_late() {
+    let (mut cluster, [ada, _]) = firm_with_a_branch_away();
+    let due = cluster.time.0 + 1000;
+    let old = debit(&mut cluster, "transfer", &ada, 90, due);
+    let young = debit(&mut cluster, "run", &ada, 20, due);
+    (0..4).for_each(|second| pass(&mut cluster, due, 1000 * second));
+    cluster.network.cut_off = None;
+    assert_ends(&mut cluster, old, "had not answered");
+    assert_eq!(cluster.wait(young).result::<Report>().lines, [MADE], "both are refused");
+}
 
 #[test]
 #[should_panic(expected = "its deadline never comes")]

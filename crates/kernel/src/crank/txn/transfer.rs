@@ -191,8 +191,8 @@ impl Writer<'_, '_> {
     /// The deadline of the wait that is being asked for. If it may have been computed from the time, an earlier attempt's counts,
     /// until [a check](crate::txn::extensions) shows that it has been extended.
     ///
-    /// That attempt may have taken another path. So a wait is known by who is to pay which assets, and what was lacking counts only
-    /// for the same amounts. Its asker and its payees may be made anew in each attempt.
+    /// That attempt may have taken another path. So a wait is known by its asker and its parties. Those may be made anew in each
+    /// attempt, so one whose deadline moves with the time is also known by its [shape](Deadline::shape).
     fn deadline<'c>(
         &mut self,
         asked: Time,
@@ -205,17 +205,17 @@ impl Writer<'_, '_> {
         }
         let waits = &mut scope.run.thread.path.waits;
         *waits = waits.saturating_add(1);
-        let earlier = &scope.record.terms.lessons.deadlines;
-        let has_waited = |wait: &u64| earlier.iter().any(|it| it.name() == *wait as u32);
-        // Format 7 has gone by the asker's id and by all changes.
-        let old = (!earlier.is_empty())
-            .then(|| wait_of((home_id(self.actor.id), *waits), changes.clone()));
-        let debits = changes.filter(|it| it.1.1 < 0);
-        let wait = old
-            .filter(has_waited)
-            .unwrap_or_else(|| wait_of((self.actor.actor_type, *waits), debits));
+        let (number, terms) = (*waits, &scope.record.terms);
+        let name = name_of((home_id(self.actor.id), number), changes.clone());
+        let period_ms = asked.0.wrapping_sub(terms.now.0);
+        let shape = (scope.run.rests_on_time())
+            .then(|| shape_of((self.actor.actor_type, number), period_ms, changes));
+        let earlier = || terms.lessons.deadlines.iter().rev();
+        let known = (earlier().find(|it| it.name() == name))
+            .or_else(|| earlier().find(|it| shape.is_some() && it.shape() == shape));
+        let wait = known.map_or(Deadline::wait_of(name, shape), |it| it.wait);
         let name = wait as u32;
-        scope.run.thread.repeated.extend(has_waited(&wait).then_some(name));
+        scope.run.thread.repeated.extend(known.map(Deadline::name));
         if scope.record.terms.lessons.checked_wait() == Some(name) {
             // A recovery gives it the time that it has ended with, and not that of its first attempt.
             let asked = Some(asked).filter(|_| !self.crank.state.restores.is_redoing);
@@ -223,13 +223,8 @@ impl Writer<'_, '_> {
         }
         let mut earlier = scope.record.terms.lessons.deadlines.iter().rev();
         let stands = |at| at == asked || at < asked && scope.run.rests_on_time();
-        Ok(match earlier.find(|it| it.name() == name && stands(it.at)) {
-            Some(same) if same.wait == wait => same.clone(),
-            other => {
-                let at = other.map_or(asked, |it| it.at);
-                Deadline::new(wait, at, actor_id(party))
-            }
-        })
+        let same = earlier.find(|it| it.name() == name && stands(it.at)).cloned();
+        Ok(same.unwrap_or_else(|| Deadline::new(wait, asked, actor_id(party))))
     }
 
     #[cold]
@@ -366,18 +361,27 @@ impl Crank<'_> {
     }
 }
 
-/// The [`Deadline::wait`] of these changes, which an asker has asked for as the nth with a deadline.
-fn wait_of<'c>(
+/// The [`Deadline::name`] of these changes, which an actor has asked for as the nth with a deadline.
+fn name_of<'c>(
     asker: (&str, u32),
     changes: impl Iterator<Item = (Address<'c>, Change<'c>)>,
-) -> u64 {
-    let (mut name, mut amounts) = (Vec::new(), Vec::new());
-    append(&mut name, &asker);
-    for (actor, (asset, amount)) in changes {
-        append(&mut name, &(actor, asset, amount < 0));
-        append(&mut amounts, &amount);
-    }
-    u64::from(xxh3_64(&amounts) as u32) << u32::BITS | u64::from(xxh3_64(&name) as u32)
+) -> u32 {
+    let mut bytes = Vec::new();
+    append(&mut bytes, &asker);
+    changes.for_each(|(actor, (asset, amount))| append(&mut bytes, &(actor, asset, amount < 0)));
+    xxh3_64(&bytes) as u32
+}
+
+/// The [`Deadline::shape`] of such changes, for the asker's type.
+fn shape_of<'c>(
+    asker: (&str, u32),
+    period_ms: u64,
+    changes: impl Iterator<Item = (Address<'c>, Change<'c>)>,
+) -> u32 {
+    let mut bytes = Vec::new();
+    append(&mut bytes, &(asker, period_ms));
+    changes.filter(|it| it.1.1 < 0).for_each(|debit| append(&mut bytes, &debit));
+    xxh3_64(&bytes) as u32
 }
 
 fn need_of(party: Address<'_>, changes: &[(String, i64)]) -> Need {
