@@ -126,6 +126,16 @@ impl Waiting {
         self.take_in_order(number)
     }
 
+    /// Takes a request's steps on some kernels that may be waits for funds: sleeping transactions, and calls such as a workflow's transfer.
+    pub fn take_open(&mut self, request: RequestTag, on: impl Fn(KernelId) -> bool) -> Vec<Due> {
+        let is_open = |it: &u64| {
+            let (kernel, Held { head, was_open }) = self.others[it];
+            on(kernel) && (was_open || head.kind == StepKind::Call)
+        };
+        let open = Vec::from_iter(self.of(request).filter(is_open));
+        open.into_iter().map(|it| self.take(it)).collect()
+    }
+
     /// Takes those that run as soon as they are sent, during a stretch of the script.
     pub fn take_free(
         &mut self,
