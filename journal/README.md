@@ -43,6 +43,7 @@ the day that it was written. [The docs](../docs/README.md) say what is true now.
 - [Levers](levers.md): what an operator may do to a kernel, and how heat is counted.
 - [Failed or stalled](failed-or-stalled.md): when the kernel may say that nothing is left.
 - [Fields inside `keep_on_failure`](kept-fields.md): the guess at which fields a Rust step keeps, since deleted.
+- [Thin funds on busy machines](thin-funds-on-busy-machines.md): what one late batch did to a thin firm, and to a lock's queue.
 - [Refusals at a busy escrow](refusals-at-a-busy-escrow.md): why thin funds stalled transactions, and what the home still does for each trade.
 - [Deciding at the hot kernel](hot-fields.md): money in the fields of busy actors, and why waiters wounded each other.
 - [Transactions in the Rust SDK](rust-transactions.md): futures that are ready at once, `roll_back`, and the exact rules for steps and joins. [Its replaced tests](replaced-tests-rust-sdk.md).

@@ -880,10 +880,13 @@ A file's name begins with its K number, if it has one. These have no file of the
 Each says whether it is open.
 
 - [accept-installs-an-earlier-result](accept-installs-an-earlier-result.md): `--accept` installed the result of an earlier run that had no store.
+- [accept-overlooks-a-new-gap](accept-overlooks-a-new-gap.md): `crank recover --accept` overlooked a gap that had opened since the report.
 - [actor-made-at-a-close-cannot-be-read](actor-made-at-a-close-cannot-be-read.md): An actor that was made at a close could not be read at it.
 - [actors-topic-passes-for-a-retraction](actors-topic-passes-for-a-retraction.md): An actor's event passed for a retraction.
 - [added-record-loses-its-argument](added-record-loses-its-argument.md): An added record with a misspelt member ran with no argument.
+- [added-record-of-a-reused-batch-is-ignored](added-record-of-a-reused-batch-is-ignored.md): `recover --add` ignored a record whose batch's number had been used again.
 - [added-record-with-a-round-price-is-revoked](added-record-with-a-round-price-is-revoked.md): An added record was revoked since its client wrote 10.0 as 10.
+- [added-request-has-no-trace](added-request-has-no-trace.md): A request that a recovery had added could not be traced.
 - [added-requests-do-not-save-thin-trades](added-requests-do-not-save-thin-trades.md): A recovery revokes trades of scarce assets, though every lost request was given back.
 - [after-now-skips-events](after-now-skips-events.md): `--after now` skipped events.
 - [allocators-reserve-leaves-no-room](allocators-reserve-leaves-no-room.md): Under `ulimit -d`, the allocator's reserve left no room for threads.
@@ -899,6 +902,7 @@ Each says whether it is open.
 - [cancel-misses-answered-timer](cancel-misses-answered-timer.md): A cancel missed the timer of a confirmed request.
 - [cancel-scans-all-open-transactions](cancel-scans-all-open-transactions.md): A cancel scanned all open transactions.
 - [cancelled-timer-keeps-its-place](cancelled-timer-keeps-its-place.md): A cancelled timer kept its place in a line.
+- [client-returns-only-to-a-dead-address](client-returns-only-to-a-dead-address.md): Four clients never returned to their site if their first address was down at the start.
 - [clients-do-not-keep-to-their-site](clients-do-not-keep-to-their-site.md): Go and Java knew no sites, and no client returned to its own.
 - [close-of-format-6-cannot-be-checked](close-of-format-6-cannot-be-checked.md): A close of format 6 could not be checked.
 - [close-passes-over-a-timers-dead-letter](close-passes-over-a-timers-dead-letter.md): A close passed over a timer's dead letter.
@@ -915,6 +919,7 @@ Each says whether it is open.
 - [damaged-description-stops-a-recovery](damaged-description-stops-a-recovery.md): A stray file among the stored snapshots stopped a recovery in a cluster.
 - [dead-middle-kernel-keeps-locks](dead-middle-kernel-keeps-locks.md): The end of a chain stayed locked while its middle was down.
 - [dead-standbys-are-never-replaced](dead-standbys-are-never-replaced.md): Dead standbys were never replaced once all had died.
+- [deadline-never-comes-for-a-new-id](deadline-never-comes-for-a-new-id.md): A deadline of `now + X` never came if each attempt made a new id.
 - [death-in-install-leaves-no-control-plane](death-in-install-leaves-no-control-plane.md): A death during an install left no control plane.
 - [debit-passes-credit-at-a-split](debit-passes-credit-at-a-split.md): A debit passed a credit at a split.
 - [deliveries-table-loses-moved-trades](deliveries-table-loses-moved-trades.md): The table of deliveries lost the trades with a busy actor.
@@ -923,6 +928,7 @@ Each says whether it is open.
 - [drain-of-a-standby-stops-its-kernel](drain-of-a-standby-stops-its-kernel.md): The drain of a standby stopped its kernel while another was down.
 - [draining-leader-leaves-its-site](draining-leader-leaves-its-site.md): A leader that drained handed over to another site.
 - [earlier-key-seems-to-have-two-principals](earlier-key-seems-to-have-two-principals.md): A key from before an upgrade seems to have two principals.
+- [earlier-stall-is-traced-as-stalled](earlier-stall-is-traced-as-stalled.md): The trace of a stall from before an upgrade lacked the operator's decision.
 - [earlier-trace-calls-a-fired-timer-pending](earlier-trace-calls-a-fired-timer-pending.md): A trace from before an upgrade calls a transaction's timer pending, though it has fired.
 - [earlier-trace-ends-at-a-redone-wake](earlier-trace-ends-at-a-redone-wake.md): A sleep or timer from before an upgrade had no trace once a recovery had redone it.
 - [echoed-secret-enters-the-history](echoed-secret-enters-the-history.md): A secret that a server repeated in another encoding entered the history.
@@ -933,6 +939,7 @@ Each says whether it is open.
 - [extended-deadline-is-ignored](extended-deadline-is-ignored.md): A wait ended at a deadline that had been extended.
 - [failed-call-keeps-its-effect](failed-call-keeps-its-effect.md): A call in a transaction threw a failure, and its effect was committed.
 - [failed-callees-event-passes-an-end](failed-callees-event-passes-an-end.md): A callee that failed after its actor's `destroy` still published its event.
+- [failed-migration-is-called-an-actor-error](failed-migration-is-called-an-actor-error.md): A migration that failed on another kernel was called `actor_error`.
 - [fast-clock-revives-an-issuers-key](fast-clock-revives-an-issuers-key.md): One fast clock brought a withdrawn key back on every node.
 - [feed-ends-though-token-is-renewed](feed-ends-though-token-is-renewed.md): Go's and Java's feeds ended though their token was renewed.
 - [first-build-has-another-hash](first-build-has-another-hash.md): The first Rust build on a machine has another hash.
@@ -960,6 +967,7 @@ Each says whether it is open.
 - [isolated-method-misses-confirmed-row](isolated-method-misses-confirmed-row.md): An isolated method acted on a row that had been changed.
 - [issuers-key-is-not-taken](issuers-key-is-not-taken.md): A new key under an old name, or one with padding, shut users out.
 - [java-client-trusts-idle-connections](java-client-trusts-idle-connections.md): Java's client trusted idle connections.
+- [join-fails-its-other-arms](join-fails-its-other-arms.md): A join's healthy calls failed with another's message.
 - [judge-knows-no-moved-root](judge-knows-no-moved-root.md): The judge of chaos runs knew of no moved root.
 - [kafka-doubles-events-after-a-plain-restore](kafka-doubles-events-after-a-plain-restore.md): After a restore from an export, a sink with a new folder doubled Kafka's events.
 - [kafka-keeps-lost-events-after-a-new-folder](kafka-keeps-lost-events-after-a-new-folder.md): Kafka keeps a lost event if a recovery comes while a sink repeats its history.
@@ -971,9 +979,12 @@ Each says whether it is open.
 - [key-of-format-5-that-expires-in-format-8-runs-again](key-of-format-5-that-expires-in-format-8-runs-again.md): A key of format 5 that expired in format 8 ran again.
 - [large-callee-never-ends](large-callee-never-ends.md): A large callee never ended.
 - [large-slow-calls-are-given-up](large-slow-calls-are-given-up.md): Large, slow calls were given up.
+- [late-commit-gives-event-to-the-wrong-owner](late-commit-gives-event-to-the-wrong-owner.md): An event and the next request's `destroy` changed places, with no fault.
 - [late-funds-pay-a-waiter](late-funds-pay-a-waiter.md): Funds that came after the deadline paid a waiter.
 - [late-funds-without-a-history](late-funds-without-a-history.md): Late funds paid a change whose home had kept no history.
+- [late-funds-without-a-place](late-funds-without-a-place.md): Late funds paid a change that had no place.
 - [late-message-overtakes-whole-redo](late-message-overtakes-whole-redo.md): A late message was delivered first in a redo.
+- [late-names-a-healthy-party](late-names-a-healthy-party.md): A transfer that was short was called late, and named a healthy party.
 - [late-transfer-is-undone-though-never-made](late-transfer-is-undone-though-never-made.md): A refused transfer ran backwards.
 - [later-event-and-reply-pass-a-commit](later-event-and-reply-pass-a-commit.md): An event or a reply passed that of a confirmed request.
 - [leader-cut-off-from-its-standbys-stays](leader-cut-off-from-its-standbys-stays.md): A leader that alone was cut off from its standbys stayed leader.
@@ -997,7 +1008,9 @@ Each says whether it is open.
 - [named-batch-ignores-batches](named-batch-ignores-batches.md): The outside check's rule `named-batch` objected to true reads.
 - [nested-calls-break-traces](nested-calls-break-traces.md): Nested calls broke traces.
 - [new-constructor-orphans-amounts](new-constructor-orphans-amounts.md): A new constructor orphaned an actor's amounts.
+- [new-line-hides-the-last-credit](new-line-hides-the-last-credit.md): A funded change failed as late, though no credit had come.
 - [new-transaction-calls-old-code](new-transaction-calls-old-code.md): After a rollback, a transaction's call could get a result that it cannot read.
+- [next-bill-inherits-a-deadline](next-bill-inherits-a-deadline.md): The next bill got the deadline of one that was overdue.
 - [next-owner-reads-earlier-events](next-owner-reads-earlier-events.md): A name's next owner read the events of the last.
 - [no-alert-for-the-voters-site](no-alert-for-the-voters-site.md): `CrankSiteDown` could not fire for the voters' site.
 - [no-memory-for-a-stack-halts-for-good](no-memory-for-a-stack-halts-for-good.md): A lack of memory halted replicas for good.
@@ -1013,6 +1026,7 @@ Each says whether it is open.
 - [overlapping-secret-enters-the-history](overlapping-secret-enters-the-history.md): A password entered the history if another secret was a part of it.
 - [own-message-passes-an-earlier-one](own-message-passes-an-earlier-one.md): A transaction's own message passed an earlier one.
 - [paid-outside-but-revoked-and-unlisted](paid-outside-but-revoked-and-unlisted.md): A request that a server outside had served was revoked.
+- [paid-waiter-counts-twice](paid-waiter-counts-twice.md): A waiter that had just been paid counted twice.
 - [parked-sender-and-receiver-wait-for-ever](parked-sender-and-receiver-wait-for-ever.md): A parked sender and its receiver waited for each other.
 - [pause-puts-healthy-requests-on-trial](pause-puts-healthy-requests-on-trial.md): A pause kept healthy requests on trial.
 - [paused-firm-pays-all-the-same](paused-firm-pays-all-the-same.md): A paused firm paid.
@@ -1035,6 +1049,7 @@ Each says whether it is open.
 - [recovery-drops-the-standbys](recovery-drops-the-standbys.md): A recovery dropped the standbys and their bound.
 - [recovery-during-deploy-revokes](recovery-during-deploy-revokes.md): A recovery revoked requests that had run during a deploy.
 - [recovery-fails-at-the-seal-after-a-slow-probe](recovery-fails-at-the-seal-after-a-slow-probe.md): A recovery fails at the seal if a node has missed one probe.
+- [recovery-fails-before-the-first-checkpoint](recovery-fails-before-the-first-checkpoint.md): A recovery failed if its survivor had yet to keep its first checkpoint.
 - [recovery-fills-the-disks-it-installs-on](recovery-fills-the-disks-it-installs-on.md): A recovery fills the disks that it installs on.
 - [recovery-forgets-a-close](recovery-forgets-a-close.md): A recovery forgot a close that its survivor had missed.
 - [recovery-gives-events-to-the-wrong-owner](recovery-gives-events-to-the-wrong-owner.md): After a forced recovery, events go to the wrong owner of a name.
@@ -1042,6 +1057,7 @@ Each says whether it is open.
 - [recovery-goes-by-the-operators-clock](recovery-goes-by-the-operators-clock.md): A recovery dated its revocation by the operator's clock.
 - [recovery-inherits-from-an-absent-store](recovery-inherits-from-an-absent-store.md): A recovery inherited from a store that was away.
 - [recovery-keeps-a-damaged-segment](recovery-keeps-a-damaged-segment.md): A recovery kept a damaged segment, and gave no warning.
+- [recovery-leaves-a-gap-in-the-index](recovery-leaves-a-gap-in-the-index.md): A recovery left a gap in the index of a busy node.
 - [recovery-needs-all-history-on-each-disk](recovery-needs-all-history-on-each-disk.md): A recovery needs all history on each disk.
 - [recovery-omits-a-lost-transfer](recovery-omits-a-lost-transfer.md): A lost transfer was not in the report.
 - [recovery-past-upgrade-wrecks-cluster](recovery-past-upgrade-wrecks-cluster.md): A recovery that went back past an upgrade installed a broken history.
@@ -1051,10 +1067,15 @@ Each says whether it is open.
 - [recovery-revokes-a-trade-at-a-paused-firm](recovery-revokes-a-trade-at-a-paused-firm.md): A redo refused a request at a paused vat.
 - [recovery-sets-the-good-copy-aside](recovery-sets-the-good-copy-aside.md): A recovery set the only good copy of a segment aside.
 - [redo-fails-a-caller-whose-lost-callee-succeeds](redo-fails-a-caller-whose-lost-callee-succeeds.md): A redo fails a caller whose lost callee now succeeds.
+- [redo-keeps-what-a-callee-rolled-back](redo-keeps-what-a-callee-rolled-back.md): A recovery made a payment that a callee had rolled back.
+- [redo-moves-an-incident](redo-moves-an-incident.md): A redo can move an incident, which is then open again.
+- [redo-panics-at-a-rebate](redo-panics-at-a-rebate.md): A recovery panicked if a lost step credited what its request had debited.
+- [redo-pays-with-late-funds](redo-pays-with-late-funds.md): A recovery paid a waiter with funds that came after its deadline.
 - [redo-revokes-one-in-a-thousand](redo-revokes-one-in-a-thousand.md): A redo revokes a request without need in one story of a thousand.
 - [redo-runs-old-requests-on-later-code](redo-runs-old-requests-on-later-code.md): Requests were redone on a later release.
 - [refusal-older-than-the-reads-before-it](refusal-older-than-the-reads-before-it.md): A transaction sees a payment, and is then refused that money.
 - [refused-behind-an-ended-place](refused-behind-an-ended-place.md): A waiter was refused for an older one that was never made.
+- [refused-behind-an-unwanted-place](refused-behind-an-unwanted-place.md): A payment was refused behind a place that its transaction no longer wanted.
 - [refused-request-leaves-a-note-for-the-next](refused-request-leaves-a-note-for-the-next.md): A refused request left a note for the next transaction, and replicas disagreed.
 - [rehearsal-while-serving](rehearsal-while-serving.md): A rehearsal on snapshots of a busy cluster failed, and blamed the cluster.
 - [repair-dropped-but-incident-closed](repair-dropped-but-incident-closed.md): A recovery dropped a repair, but closed its incident.
@@ -1098,6 +1119,7 @@ Each says whether it is open.
 - [slow-reads-make-a-kernel-unavailable](slow-reads-make-a-kernel-unavailable.md): Many slow reads make a kernel unavailable.
 - [slow-trigger-stops-the-sink](slow-trigger-stops-the-sink.md): A slow trigger stopped a sink.
 - [small-file-ruins-the-store](small-file-ruins-the-store.md): One damaged small file made the store useless, with no alert.
+- [spans-of-another-request](spans-of-another-request.md): A trace in OpenTelemetry can hold another request's deliveries.
 - [split-home-refuses-for-a-failed-trade](split-home-refuses-for-a-failed-trade.md): A split actor refused a funded trade for one that failed.
 - [split-outlives-its-actor](split-outlives-its-actor.md): A split outlived its actor.
 - [split-reorders-messages](split-reorders-messages.md): A split actor's messages arrived out of order.
@@ -1117,17 +1139,21 @@ Each says whether it is open.
 - [task-of-an-answered-request-is-in-no-list](task-of-an-answered-request-is-in-no-list.md): A recovery does not list all work that lost batches may have run further.
 - [test-kit-departs-from-the-cluster](test-kit-departs-from-the-cluster.md): The test kit departs from the cluster.
 - [text-key-runs-again-after-a-gap](text-key-runs-again-after-a-gap.md): A text key ran again after a gap in the history (L16).
+- [thin-funds-and-hot-fields-became-slow](thin-funds-and-hot-fields-became-slow.md): Thin funds and hot fields became slow.
 - [third-site-takes-votes-beside-standbys](third-site-takes-votes-beside-standbys.md): A node with a mistyped site got a vote of every kernel.
 - [time-goes-back-in-a-transaction](time-goes-back-in-a-transaction.md): An actor saw the time go back.
 - [timer-cancel-stops-lone-kernel](timer-cancel-stops-lone-kernel.md): A cancel of a timer halted a cluster of one kernel.
 - [token-from-a-fast-clock](token-from-a-fast-clock.md): A token that is signed offline by a fast clock outlives its principal's revocation.
 - [trace-ends-at-withheld-call](trace-ends-at-withheld-call.md): A trace ended at a withheld call that an operator had answered.
 - [trace-of-a-delivery-loses-its-request](trace-of-a-delivery-loses-its-request.md): The trace of a delivery lost its request.
+- [trace-of-a-refund-has-no-request](trace-of-a-refund-has-no-request.md): The trace of a cancel's refund had no request.
 - [trace-omits-redone-cancel](trace-omits-redone-cancel.md): After a recovery, the trace of a cancelled request had its debit, but no cancel, undo or outcome.
 - [trace-omits-transactions-timers](trace-omits-transactions-timers.md): A trace left out a transaction's timers.
+- [trace-picks-one-principals-key](trace-picks-one-principals-key.md): A trace by key picked one principal's request across an upgrade.
 - [trade-stands-at-another-price](trade-stands-at-another-price.md): A redone trade stood with other amounts.
 - [transactions-event-goes-to-the-wrong-owner](transactions-event-goes-to-the-wrong-owner.md): A transaction's event goes to the wrong owner of a name.
 - [ts-timer-after-destroy-is-lost](ts-timer-after-destroy-is-lost.md): In TypeScript, a timer that is set after a destroy is lost.
+- [two-tests-lacked-their-preconditions](two-tests-lacked-their-preconditions.md): Two tests on real nodes failed now and then on a busy machine.
 - [two-vats-wait-in-a-healed-cluster](two-vats-wait-in-a-healed-cluster.md): Two vats waited for each other in a healed cluster.
 - [typed-files-are-misread](typed-files-are-misread.md): Slips in operators' files were taken in silence, or refused without their cause.
 - [typescript-arms-lose-an-update](typescript-arms-lose-an-update.md): Two arms of a TypeScript transaction lost an update.
@@ -1138,6 +1164,8 @@ Each says whether it is open.
 - [undo-overtakes-commit-and-stalls](undo-overtakes-commit-and-stalls.md): An undo came before the commit of its change.
 - [undos-of-callback-in-wrong-order](undos-of-callback-in-wrong-order.md): A callback's undo ran out of order.
 - [unsafe-defaults-on-an-auditors-machine](unsafe-defaults-on-an-auditors-machine.md): Three defaults were unsafe on an auditor's machine.
+- [unused-hold-passes-the-line](unused-hold-passes-the-line.md): A change with a deadline was paid from a hold that its transaction no longer used.
+- [upgrade-gives-stored-events-to-another-owner](upgrade-gives-stored-events-to-another-owner.md): The upgrade gave some stored events to another owner.
 - [upgrade-revives-a-given-up-cluster](upgrade-revives-a-given-up-cluster.md): An upgrade revived a cluster that had been given up.
 - [upgrade-without-old-archive-revives-a-given-up-cluster](upgrade-without-old-archive-revives-a-given-up-cluster.md): An upgrade without `--old-archive` revives a given-up cluster.
 - [upgraded-export-stops-no-old-cluster-without-a-store](upgraded-export-stops-no-old-cluster-without-a-store.md): With no store, the restore of an upgraded export does not stop the old nodes.
@@ -1148,8 +1176,12 @@ Each says whether it is open.
 - [waiters-look-in-rounds](waiters-look-in-rounds.md): After two quick writes, younger waiters saw a condition hold before older ones.
 - [what-if-calls-a-sound-history-wrong](what-if-calls-a-sound-history-wrong.md): What-if called a sound history wrong.
 - [what-if-counts-twice](what-if-counts-twice.md): What-if counted moved requests twice, or panicked.
+- [what-if-differs-as-a-transaction-becomes-long](what-if-differs-as-a-transaction-becomes-long.md): What-if found a difference where a transaction became long.
+- [what-if-lists-a-difference-twice](what-if-lists-a-difference-twice.md): What-if listed a difference twice.
+- [what-if-misses-a-roll-back](what-if-misses-a-roll-back.md): What-if passed a module that keeps what the deployed one took back.
 - [what-if-misses-the-hot-actor](what-if-misses-the-hot-actor.md): What-if did not try a busy actor's code.
 - [what-if-says-same-for-a-fixed-callee](what-if-says-same-for-a-fixed-callee.md): What-if said "the same" for a callee that no longer runs out of fuel.
+- [what-if-skips-a-long-transaction](what-if-skips-a-long-transaction.md): What-if could not try a long transaction at a busy actor.
 - [wide-feed-loses-recipients](wide-feed-loses-recipients.md): Three clients dropped an event's recipients.
 - [wide-undo-takes-minutes](wide-undo-takes-minutes.md): A failed workflow's undos took minutes.
 - [withdrawn-key-works-at-a-cut-off-node](withdrawn-key-works-at-a-cut-off-node.md): A withdrawn key worked for good at a node that could not reach the issuer.
