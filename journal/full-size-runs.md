@@ -102,8 +102,18 @@ The first visit also found [a seed that never starts](bugs/seed-never-starts-bes
 
 [The manual](../docs/performance.md#one-machine) has the runs against `627c58c1`. A settlement's CPU has not moved: the gains above are a few percent of it each, and the profile is flat. TypeScript and Postgres were not timed again.
 
-**Two loads are worse,** and their causes were [isolated only later](thin-funds-on-busy-machines.md). Both may have come with the fixes for transactions and reads, before the work on speed.
+**Thin funds are still worse at `b71bf3cf`, and the clearing example may be.** By medians, thin funds have one and a half times the p99, with fewer trades rejected, and the ranges do not overlap.
+The clearing example answers 13% fewer requests, but there the ranges overlap. One settlement at a time takes 18% less long, a hot actor takes 7% more deliveries, and saturation and moving firms are level.
 
-- Thin funds have a p99 of 161 to 541 ms, against 77 on a quiet host, though fewer trades are rejected. Thin firms now split, so each read of one stops every kernel. With no gain at full size either, [reservations](reservations.md) were measured by themselves, and [taken out](reservations.md#why-they-were-taken-out) together with that split.
-- The clearing example answers a fifth fewer requests, with twice the p99. It has no escrow, so neither reservations nor splits are the cause. `bench-kernel hot-fields` makes 1.66, 4.99, 5.94 and 3.72 trades a round with 8, 64, 200 and 800 open, where [it made](hot-fields.md#holding-the-cooler-lock-for-less-long) 1.64, 6.78, 5.93 and 5.68.
-  It now refuses some from 200 open on, so the budget for a lock's waiters is the first thing to measure.
+Both loads were worse before [their causes were isolated](thin-funds-on-busy-machines.md). Each pair of rows is a comparison of its own: quick builds in three alternating runs on an idle machine of 32 cores, with the manual's flags.
+
+| Build | `paced-thin`: p99 in ms | Percent rejected | `clearing`: answered a second | p99 in ms |
+|---|---|---|---|---|
+| `627c58c1`, whose third run had a busy host | 77, 77, 3,129 | 3.8, 3.9, 6.6 | 2,296, 2,258, 2,000 | |
+| `24a5f028` | 541, 356, 161 | 2.9, 2.9, 2.9 | 1,537, 1,826, 1,755 | About twice as long |
+| `627c58c1` | 129, 69, 161 | 3.9, 3.5, 4.3 | 2,222, 2,336, 2,386 | 738, 708, 806 |
+| `bdbe4668` | 6,849, 1,548, 766 | 2.6, 3.4, 3.5 | 1,930, 1,514, 1,973 | 1,178, 1,506, 1,441 |
+
+- At `24a5f028` thin firms split, so each read of one stopped every kernel. With no gain at full size either, [reservations](reservations.md) were measured by themselves, and [taken out](reservations.md#why-they-were-taken-out) together with that split.
+- The clearing example has no escrow, so neither reservations nor splits were the cause. `bench-kernel hot-fields` then made 1.66, 4.99, 5.94 and 3.72 trades a round with 8, 64, 200 and 800 open, where [it had made](hot-fields.md#holding-the-cooler-lock-for-less-long) 1.64, 6.78, 5.93 and 5.68.
+  It refused some from 200 open on, which pointed to [the budget for a lock's waiters](thin-funds-on-busy-machines.md#hot-fields).

@@ -5,6 +5,8 @@
 **Method.** The machine was too busy to time: at 30,000 a second both builds had a p99 of seconds. So all figures here are counts of bare kernels. They had shown nothing, since each ran a batch in every round.
 With `surge --slowness 4` each runs in one round of four, at random, and the seconds appear. A build that printed every wait and setback then showed where they went.
 
+**Result.** [Timed on an idle machine](full-size-runs.md#on-one-machine), the waits of seconds are gone. Thin funds still have a higher p99 than at `627c58c1`, and `clearing` may still be slower.
+
 ## What was not the cause
 
 | Suspect | Measurement |
