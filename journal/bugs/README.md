@@ -902,6 +902,7 @@ Each says whether it is open.
 - [cancel-misses-answered-timer](cancel-misses-answered-timer.md): A cancel missed the timer of a confirmed request.
 - [cancel-scans-all-open-transactions](cancel-scans-all-open-transactions.md): A cancel scanned all open transactions.
 - [cancelled-timer-keeps-its-place](cancelled-timer-keeps-its-place.md): A cancelled timer kept its place in a line.
+- [cancels-pass-the-kernels-backlog](cancels-pass-the-kernels-backlog.md): Cancels pass a kernel's quota of waiting requests.
 - [client-returns-only-to-a-dead-address](client-returns-only-to-a-dead-address.md): Four clients never returned to their site if their first address was down at the start.
 - [clients-do-not-keep-to-their-site](clients-do-not-keep-to-their-site.md): Go and Java knew no sites, and no client returned to its own.
 - [close-of-format-6-cannot-be-checked](close-of-format-6-cannot-be-checked.md): A close of format 6 could not be checked.

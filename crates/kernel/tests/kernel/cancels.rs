@@ -477,3 +477,19 @@ fn a_cancel_that_is_queued_or_under_way_at_a_recoverys_cut_gets_its_notice() {
         assert_eq!(Vec::from_iter(refusals), [(true, Code::Unavailable)], "with fuel {fuel:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "cancels pass the kernel's quota")]
+fn cancels_keep_to_the_kernels_backlog() {
+    let mut settings = crate::cluster::cramped(1);
+    settings.quotas.kernel_backlog = 60;
+    let mut cluster = Cluster::with_settings(&settings, &["deals"], Calm, 0);
+    let first = cluster.start("firm/first", "open", &1);
+    let request = cluster.id_of(first);
+    cluster.fuel = Some(1);
+    (0..100).for_each(|nth| _ = cluster.start(&format!("firm/f{nth}"), "open", &1));
+    (0..20).for_each(|_| _ = cluster.begin_directive(0, Command::Cancel { request, owner: None }));
+    cluster.step();
+    let queued = cluster.members[0].kernel.pressure().queued_requests;
+    assert!(queued <= 60, "cancels pass the kernel's quota: {queued}");
+}
