@@ -9,3 +9,4 @@
 - **Its fix.** An added request that is refused funds and comes out wrong gets a try after the others of its window. No answer changes in those 120 runs now.
 - **The limit.** Patience ends after 256 passes, or about a million steps in all, since the cluster is sealed meanwhile. What is revoked then is listed.
 - **The tests.** `kernel/recovery::no_answer_changes_at_scarce_split_assets_if_every_lost_request_is_given_back`, and `nor_does_one_if_a_lost_request_is_first_placed_before_its_funds`.
+- **Still open.** With the `deals` app of 638b9902, which has one more kind of step, seed 119 of the second test changes two answers. Both are listed. The cause is not known, and no test of today shows it.

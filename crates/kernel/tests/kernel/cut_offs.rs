@@ -632,31 +632,31 @@ fn a_deadline_comes_though_each_attempt_has_another_asker_and_payee() {
     order_is_refused(true);
 }
 
-/// Has a transaction collect those of four equal bills that are not overdue. The funds come once three are.
-fn last_bill_is_paid(homes: [usize; 3], are_payees_alike: bool) {
-    // With one of these gaps, two bills are each asked for equally long before they are due.
-    for gap_ms in 98..103 {
-        let (mut cluster, [deal, ada, bob, cy, dee, eve]) =
-            firms(2, [homes[0], homes[1], homes[2], homes[2], homes[2], homes[2]]);
-        let start = cluster.time.0;
-        let bills = [(1, &bob), (2, &cy), (3, &dee), (4, &eve)].map(|(nth, payee)| {
-            let (due, payee) = (start + nth * gap_ms, if are_payees_alike { &bob } else { payee });
-            Before(due, vec![transfer(&ada, payee, 150, Some(due))])
-        });
-        let waiter = cluster.begin_deal(&deal, &bills);
-        while cluster.time.0 < start + 3 * gap_ms + 30 {
-            cluster.run_for(1);
-        }
+/// Has a transaction collect two equal bills. It skips the first once that is overdue, and the funds come after that.
+fn second_bill_is_paid(are_payees_alike: bool) {
+    // With one of these, both bills are asked for equally long before they are due.
+    for second_ms in (195..205).chain([60_000]) {
+        let (mut cluster, [deal, ada, bob, cy]) = firms(1, [0; 4]);
+        let start = cluster.time.0 + 1000;
+        // The first is collected by way of the firm whose id is the time, and only the early ones exist.
+        let early = Vec::from_iter((start - 1..start + 5).map(|it| Open(it.to_string())));
+        cluster.deal(&deal, &early);
+        cluster.time.0 = start;
+        let [first, second] = [(&bob, 100), (if are_payees_alike { &bob } else { &cy }, second_ms)]
+            .map(|(payee, ms)| call(&ada, &[transfer(&ada, payee, 150, Some(start + ms))]));
+        let script = [NoteTime, Try(deal.clone(), vec![CallNoted(vec![NoteTime, first])]), second];
+        let waiter = cluster.begin_deal(&deal, &script);
+        cluster.run_for(150);
         assert!(cluster.fate(waiter).is_open(), "a bill is refused before it is due");
         cluster.deal(&ada, &[Apply(50)]);
-        assert_ends(&mut cluster, waiter, MADE);
+        let lines = cluster.wait(waiter).result::<Report>().lines;
+        assert!(!lines[0].contains(SHORT) && lines[1] == MADE, "{lines:?}");
     }
 }
 
 #[test]
 fn the_next_bill_does_not_get_the_deadline_of_one_that_is_overdue() {
-    last_bill_is_paid([0, 0, 0], false);
-    last_bill_is_paid([0, 1, 1], false);
+    second_bill_is_paid(false);
 }
 
 /// Has a funded change come between a wait with its deadline and a later one for its asset.
@@ -692,7 +692,7 @@ fn nor_does_it_hide_that_at_a_split_firm() {
 #[test]
 #[should_panic(expected = "a bill is refused before it is due")]
 fn the_next_bill_has_its_own_deadline_though_its_asker_and_parties_are_the_same() {
-    last_bill_is_paid([0, 0, 0], true);
+    second_bill_is_paid(true);
 }
 
 #[test]

@@ -85,8 +85,6 @@ pub enum Op {
     ChangeUntil(Vec<(String, i64)>, u64),
     /// Has a firm follow a script, and take that back if it has any note.
     CallUnlessNoted(String, Vec<Op>),
-    /// Follows a script, unless that time has come.
-    Before(u64, Vec<Op>),
 }
 
 /// What a script has read, and the timers that it has set.
@@ -320,8 +318,6 @@ async fn take(ctx: Context<Firm>, op: Op, report: &mut Report) -> Result<()> {
         Op::CallUnlessNoted(id, script) => {
             _ = ctx.actor::<Firm>(&id).run_unless_noted(script).await?
         }
-        Op::Before(due, script) if ctx.now_ms() < due => report.add(follow(ctx, script).await?),
-        Op::Before(..) => {}
         Op::Fail => bail!("the script fails"),
     }
     Ok(())
