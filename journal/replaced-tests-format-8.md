@@ -65,3 +65,13 @@ Someone who wrote none of these read each against what it replaced. No cluster w
 | `locker_lies.py` | As strict. Two functions have new names, and no lie has changed |
 | `drive/cluster.py` | As strict. A cluster of the old format gets no Tidewater and no crier, which its scenes never called. The check's proxies replace those of `crank dev`, so its sites have no delay between them |
 | The restorations above (`4266b805`) | Each does what the reading asked. The tests that are expected to fail name their last assertion, so their others still count. The storms' firm has less cash, which makes them harder. The two rows marked "still weaker" remain |
+
+## Changed since that reading
+
+| Test | Change |
+|---|---|
+| Chaos's rule for combined reads | A read may also name the kernel of a contract with an `overdraw` under way, as the manual says. It counted only `settle`, and objected to 2 of 76,240 right reads. The final check wrote this, and another reader compared it with the manual |
+| `lost_majority.rs` | [It allows one refusal](bugs/two-tests-lacked-their-preconditions.md), and a new test does not. Nobody else has read it |
+| `a_repeated_history_takes_nothing_back_from_kafka` | A partition with nothing from after the recovery may get a harmless retraction. Nobody else has read it |
+| `surge.rs` | A cheap thin firm that falls behind must now stay whole, and `scarce_assets.rs` demands the split for costly code. Nobody else has read it |
+| `redo_waiters.rs` | Two tests are expected to fail, since their fixes [were undone](bugs/redo-pays-with-late-funds.md) |

@@ -1154,6 +1154,7 @@ Each says whether it is open.
 - [trade-stands-at-another-price](trade-stands-at-another-price.md): A redone trade stood with other amounts.
 - [transactions-event-goes-to-the-wrong-owner](transactions-event-goes-to-the-wrong-owner.md): A transaction's event goes to the wrong owner of a name.
 - [ts-timer-after-destroy-is-lost](ts-timer-after-destroy-is-lost.md): In TypeScript, a timer that is set after a destroy is lost.
+- [two-finds-of-the-fuzzers](two-finds-of-the-fuzzers.md): A damaged parcel panicked a restore, and a zone lost a byte.
 - [two-tests-lacked-their-preconditions](two-tests-lacked-their-preconditions.md): Two tests on real nodes failed now and then on a busy machine.
 - [two-vats-wait-in-a-healed-cluster](two-vats-wait-in-a-healed-cluster.md): Two vats waited for each other in a healed cluster.
 - [typed-files-are-misread](typed-files-are-misread.md): Slips in operators' files were taken in silence, or refused without their cause.

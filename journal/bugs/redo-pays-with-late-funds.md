@@ -18,12 +18,14 @@ An independent check of it found three wrong answers. In each, a waiter was admi
 
 | How it showed | Cause | Fix |
 |---|---|---|
-| `recover --add` took back a payment, though it had its record and that of its timely deposit. The fix above had brought this | An added request is dated as late as can be. The waiter's record was ignored, since its admission survives | Such a record is an entry of the script (`RecordedEnd`). The request's waiting transactions get their turns there, with the time of their kernel's last batch. If the result is then not the record's, as when that tells of a caught refusal, the next pass leaves it to its deadline |
-| An added deposit that came late paid a refused waiter | No later batch survived, so the deposit got a time before the deadline | If no survivor has heard from its batch, it is dated no earlier than its UUIDv7 key |
-| A confirmed transfer failed as late, though its timely funds survive | It ran after all else, and a transfer does not commit after its deadline | If it has waited, and all its parties are on the kernel that has lost batches, it goes by what they had at its deadline, as an `apply` does. With a party elsewhere, a survivor would have had its `Commit` |
+| `recover --add` took back a payment, though it had its record and that of its timely deposit. The fix above had brought this | An added request is dated as late as can be. The waiter's record was ignored, since its admission survives | Such a record is an entry of the script (`RecordedEnd`). The request's waiting transactions get their turns there, with the time of their kernel's last batch. That is only tried once a pass has left it to its deadline and has not given the record's result. If the result is still another, it is left to its deadline after all |
+| An added deposit that came late paid a refused waiter | No later batch survived, so the deposit got a time before the deadline | **Undone.** It was dated no earlier than its UUIDv7 key. But that moved the redo's clock past the deadlines of added workflows, and revoked payments that had their funds |
+| A confirmed transfer failed as late, though its timely funds survive | It ran after all else, and a transfer does not commit after its deadline | **Undone.** It went by what its parties had at its deadline, as an `apply` does. With that, the simulator's seed 4 of transfers with a wiped majority ended with books that its answers did not explain |
 
-**Cost.** One more pass if a record contradicts its waiter. A transfer that is made up for in that way is told a time after its deadline.
+The first version heeded every record at once. An independent check found that it then paid a waiter as on time with late funds, if its result did not tell the two apart. That has a script, and no test.
 
-**Still open.** Records have no times. So the late deposit still pays if its key is no UUIDv7, or was made before the deadline, and no batch survives from after that. And a waiter whose own record is not added may fail as late, though its added funds came in time. Both are listed as in doubt.
+**Cost.** Up to two more passes if a waiter does not end as its record says.
 
-**Tests.** `kernel/tests/kernel/redo_waiters.rs`, in which `nor_do_they_if_nothing_shows_when_they_came` is expected to fail.
+**Still open.** Records have no times. So an added deposit that was late still pays if no batch survives from after the deadline. A waiter may fail as late, though its funds came in time, if its own record is not added or its result does not show the payment. A transfer may even if those funds survive. All are listed as in doubt.
+
+**Tests.** `kernel/tests/kernel/redo_waiters.rs`, in which three are expected to fail.

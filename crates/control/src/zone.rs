@@ -19,7 +19,8 @@ pub struct Zone {
 
 impl From<String> for Zone {
     fn from(saved: String) -> Self {
-        let (site, name) = saved.split_once(SEPARATOR).unwrap_or(("", &saved));
+        let (site, name) =
+            saved.split_once(SEPARATOR).filter(|it| !it.0.is_empty()).unwrap_or(("", &saved));
         Self { site: site.to_owned(), name: name.to_owned() }
     }
 }

@@ -9,7 +9,7 @@
 //! - It comes from a client's record, and is refused funds. Its place is only an estimate, so it is tried after its neighbours.
 //!
 //! Before all that, a lost callee that has not failed again is given its first failure, since its caller has acted on that.
-//! And a waiter that has not given its record's result in its record's place is left to its deadline, as if it had no record.
+//! And a waiter that has not given its record's result by its deadline gets a turn in its record's place, unless that has failed too.
 //!
 //! Each request has few tries, and none comes back once it is struck. So the passes end.
 
@@ -50,8 +50,8 @@ pub struct Amendments {
     sleepers: FxHashSet<RequestTag>,
     /// The steps whose lost callees are given their first failures, and do not run.
     failures: FxHashSet<u64>,
-    /// The requests whose recorded ends are passed over.
-    contradicted: FxHashSet<RequestTag>,
+    /// The requests whose recorded ends have been tried, and whether each is still heeded.
+    ends: FxHashMap<RequestTag, bool>,
     /// For so many further passes, a request spends no try while an earlier one that is wrong may have spoiled it.
     patience: usize,
 }
@@ -77,8 +77,8 @@ impl Amendments {
         self.failures.contains(&step)
     }
 
-    pub fn is_contradicted(&self, request: RequestTag) -> bool {
-        self.contradicted.contains(&request)
+    pub fn heeds_end_of(&self, request: RequestTag) -> bool {
+        self.ends.get(&request) == Some(&true)
     }
 
     pub fn refusals(&self) -> Vec<Debit> {
@@ -112,11 +112,17 @@ impl Amendments {
             return Some(next);
         }
 
-        let ends = script.ends().filter(|it| pass.has_ended_by_record(it.request));
-        let ends =
-            ends.filter(|it| pass.outcome(it.id).is_some_and(|now| it.is_contradicted_by(now)));
-        next.contradicted.extend(ends.map(|it| it.request));
-        if next.contradicted.len() > self.contradicted.len() {
+        for end in script.ends() {
+            let is_contradicted = pass.outcome(end.id).map(|now| end.is_contradicted_by(now));
+            match (self.ends.get(&end.request), is_contradicted) {
+                (None, None | Some(true)) => _ = next.ends.insert(end.request, true),
+                (Some(true), Some(true)) if pass.has_ended_by_record(end.request) => {
+                    next.ends.insert(end.request, false);
+                }
+                _ => {}
+            }
+        }
+        if next.ends != self.ends {
             return Some(next);
         }
 

@@ -64,7 +64,7 @@ pub fn check_early_records(
 /// Each stands at its first trace. One that has left none stands just before the first surviving batch that has heard from its own
 /// or a later one, and before all that its kernel has answered later.
 pub fn lost_requests(
-    (records, latest_time): (&[ClientRecord], Time),
+    records: &[ClientRecord],
     (cut, run): (&Cut, &FirstRun),
     (decisions, traces): (&Decisions, &[(Moment, Entry)]),
 ) -> Vec<(Moment, Entry)> {
@@ -116,13 +116,8 @@ pub fn lost_requests(
             return (latest.moment, Entry { kernel, time: latest.time, action });
         }
         let tag = record.request.tag();
-        let mut place = first_traces.get(&tag).copied().unwrap_or(latest);
+        let place = first_traces.get(&tag).copied().unwrap_or(latest);
         latest = latest.min(place);
-        // It may have come long after all that survives, and must not count as in time for a deadline that was before its key.
-        if place.moment == Moment::LAST {
-            let made_at = record.request.key().made_at().filter(|it| *it <= latest_time);
-            place.time = place.time.max(made_at.unwrap_or_default());
-        }
         let decision = decisions.get(&tag).filter(|it| it.0 == place);
         record.retry().at(place, decision.map(|it| it.1.values))
     }));

@@ -130,9 +130,8 @@ impl Script {
         let traces = traces(cut);
         let decisions = decisions(cut);
         let mut placed = Vec::new();
-        let records = (survivors.records(), survivors.latest_time());
         for run in cut.runs() {
-            let added = lost_requests(records, (cut, run), (&decisions, &traces));
+            let added = lost_requests(survivors.records(), (cut, run), (&decisions, &traces));
             script.added.extend(added.iter().filter_map(|it| it.1.step()).map(|it| it.request));
             placed.extend(added);
         }

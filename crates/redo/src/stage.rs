@@ -219,7 +219,7 @@ impl<'a> Stage<'a> {
 
     /// Gives a request's waiting transactions their turns. Nobody knows when their funds came, so they are told the earliest time.
     fn end_by_record(&mut self, kernel: KernelId, end: &RecordedEnd) {
-        if self.amendments.is_contradicted(end.request) {
+        if !self.amendments.heeds_end_of(end.request) {
             return;
         }
         let cut = self.cut;

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use super::story::{Call, Read, Story};
 use super::{Check, Verdict};
 use crate::market::{self, Action, Actor, Trades};
-use crate::record::{Entry, Moment, Position, Reply};
+use crate::record::{Entry, Moment, Position, Reply, Request};
 
 /// A split succeeds just if the firm is whole, and a merge just if it is split.
 pub fn check_calls(story: &Story, verdict: &mut Verdict) {
@@ -70,11 +70,17 @@ pub fn check_reads(story: &Story, kernels: usize, verdict: &mut Verdict) {
 ///
 /// A trade is decided at its contract's kernel, unless it moves to that of one of its firms. Its receipt names the contract's either way.
 fn roots(story: &Story, actor: Actor, read: &Read) -> BTreeSet<usize> {
-    let offers = story.offers().filter(|(call, contract, _)| {
-        market::parties(*contract).contains(&actor) && call.attempts[0].sent <= read.attempt.ended
+    let contracts = story.calls.iter().filter_map(|call| match call.request {
+        // A trade that will be rejected is open at its other party until then.
+        Request {
+            actor: Actor::Contract(contract),
+            action: Action::Settle(_) | Action::Overdraw(_),
+            ..
+        } if call.attempts[0].sent <= read.attempt.ended => Some(contract),
+        _ => None,
     });
-    let parties =
-        BTreeSet::from_iter(offers.flat_map(|(_, contract, _)| market::parties(contract)));
+    let parties = contracts.map(market::parties).filter(|parties| parties.contains(&actor));
+    let parties = BTreeSet::from_iter(parties.flatten());
     let attempts = story.attempts.iter().filter(|it| parties.contains(&it.request.actor));
     attempts.filter_map(|it| Some(it.reply.position()?.0 as usize)).collect()
 }

@@ -73,14 +73,6 @@ impl State {
         !self.restores.is_redoing || self.turns.recalled(Recalled::DEADLINES).is_some()
     }
 
-    /// Whether a redo runs what is left, on a kernel whose lost batches may have decided that in time. Only such a one heeds withdrawals.
-    pub fn makes_up_for_lost_tries(&self) -> bool {
-        let is_heeded = |it| self.turns.recalled(it).is_some();
-        self.restores.is_redoing
-            && is_heeded(Recalled::DEADLINES)
-            && is_heeded(Recalled::WITHDRAWALS)
-    }
-
     /// Later than all that has been logged here. There must be a log.
     pub fn moment(&mut self) -> Moment {
         let tick = self.txns.next_tick(self.head.time);

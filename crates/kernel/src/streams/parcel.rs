@@ -159,6 +159,9 @@ impl Parcel {
 
     /// Its frames with their numbers.
     pub fn open(&self) -> Result<impl Iterator<Item = (u64, Frame)>, Fault> {
+        if self.last.checked_add(1).is_none_or(|end| end < self.count.into()) {
+            return Err(Fault::Damaged("a parcel has more frames than numbers".into()));
+        }
         let mut rest = Reader(self.frames.read()?);
         let next = move |number| (number, Frame::read(&mut rest).expect("its checksum is right"));
         Ok((self.first()..=self.last).map(next))

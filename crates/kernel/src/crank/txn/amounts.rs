@@ -316,8 +316,7 @@ impl Writer<'_, '_> {
         let status = Rows::new(&self.crank.state.actors, self.name).status()?.unwrap_or_default();
         let birth = (lines != Lines::Passes).then(|| self.crank.birth());
         let outlasts_deadline =
-            !matches!(asker, Asker::Transfer | Asker::Workflow { aim: Aim::Move, .. })
-                || self.crank.state.makes_up_for_lost_tries();
+            !matches!(asker, Asker::Transfer | Asker::Workflow { aim: Aim::Move, .. });
         let mut manner = Manner { birth, lines, outlasts_deadline, ..Manner::default() };
         // The try has been on its way, or has waited here, until after its deadline.
         if let Lines::Waits(deadline) = lines

@@ -111,17 +111,6 @@ impl Writer<'_, '_> {
         // One that was never decided is told the time of its admission, though it runs after all others.
         let is_undecided = state.restores.is_redoing && state.heeds_deadlines();
         let now = if is_undecided { now.max(state.head.time) } else { now };
-        // A lost batch may have paid it with no trace, if all its parties are here. So it goes by what they had at its deadline.
-        let is_here = |it: &Party| {
-            state
-                .apps
-                .vat_of(address_of(it))
-                .is_some_and(|it| state.mail.slots.owner(it) == state.id)
-        };
-        let strict = strict.filter(|it| {
-            let has_waited = it.at < now && it.lacks.as_ref().is_some_and(|it| !it.is_empty());
-            !(has_waited && state.makes_up_for_lost_tries() && parties.iter().all(is_here))
-        });
         match strict {
             // What it has heard of a shortage may be stale, so it asks once more.
             Some(short @ Deadline { lacks: Some(_), .. }) if short.at <= now => {
