@@ -3,7 +3,6 @@
 use bytes::Bytes;
 use crank_kernel::{
     Attempt, BatchIndex, Kernel, Moment, Notice, Outcome, Redo, Request, RequestId, RequestTag,
-    Time,
 };
 use rustc_hash::{FxHashMap, FxHashSet};
 
