@@ -888,6 +888,7 @@ Each says whether it is open.
 - [added-record-with-a-round-price-is-revoked](added-record-with-a-round-price-is-revoked.md): An added record was revoked since its client wrote 10.0 as 10.
 - [added-request-has-no-trace](added-request-has-no-trace.md): A request that a recovery had added could not be traced.
 - [added-requests-do-not-save-thin-trades](added-requests-do-not-save-thin-trades.md): A recovery revokes trades of scarce assets, though every lost request was given back.
+- [added-requests-later-steps-run-last](added-requests-later-steps-run-last.md): `recover --add` runs a lost request's later steps after all other records.
 - [after-now-skips-events](after-now-skips-events.md): `--after now` skipped events.
 - [allocators-reserve-leaves-no-room](allocators-reserve-leaves-no-room.md): Under `ulimit -d`, the allocator's reserve left no room for threads.
 - [background-job-stalls-the-redo](background-job-stalls-the-redo.md): A job in the background stalled the redo.

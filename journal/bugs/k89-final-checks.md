@@ -19,3 +19,17 @@
 | The 121 reproductions of bugs that were fixed by `96095e44` | `349367e3` | None showed. Two need a port, and one found the machine too slow |
 
 Thirty minutes of chaos, the newer reproductions, and second runs of the seeds and the planted bugs had not ended when this was written.
+
+## Format 8
+
+Someone who wrote none of the code ran these, on a busy machine. The latest code differs from `6794d892` by [three changes to how a redo treats waiters](redo-pays-with-late-funds.md), and by the fixes of the finds below.
+
+| Check | Build | Result |
+|---|---|---|
+| 30 minutes of chaos, with groups of three | `b71bf3cf` | The rule for combined reads objected to 2 of 76,240, [by its own mistake](../replaced-tests-format-8.md#changed-since-that-reading). The same record passes the mended judge |
+| The same with groups of five | `b71bf3cf` | That rule objected to 4 of 120,516. The record had not been judged again when this was written. All other rules held |
+| 5,350 fresh seeds, in all modes | `7fcdfa84` | One found that [cancels pass a quota](cancels-pass-the-kernels-backlog.md). In four the oracle's search was cut short |
+| 1,300 more | `6794d892` | None failed |
+| Each fuzz target, for five minutes | `6794d892` | [Two found something](two-finds-of-the-fuzzers.md) within half a minute, and stopped there |
+
+The planted bugs, further seeds and the whole of `checks/promises` had not ended when this was written.

@@ -22,7 +22,7 @@ An independent check of it found three wrong answers. In each, a waiter was admi
 | An added deposit that came late paid a refused waiter | No later batch survived, so the deposit got a time before the deadline | **Undone.** It was dated no earlier than its UUIDv7 key. But that moved the redo's clock past the deadlines of added workflows, and revoked payments that had their funds |
 | A confirmed transfer failed as late, though its timely funds survive | It ran after all else, and a transfer does not commit after its deadline | **Undone.** It went by what its parties had at its deadline, as an `apply` does. With that, the simulator's seed 4 of transfers with a wiped majority ended with books that its answers did not explain |
 
-The first version heeded every record at once. An independent check found that it then paid a waiter as on time with late funds, if its result did not tell the two apart. That has a script, and no test.
+The first version heeded every record at once. An independent check found that it then paid a waiter as on time with late funds, if its result did not tell the two apart. It still does for a workflow that sleeps after its refusal, and is asleep when the redo ends. That has no test.
 
 **Cost.** Up to two more passes if a waiter does not end as its record says.
 
